@@ -230,17 +230,15 @@ impl braidstream_node::Table for Table {
 
     fn begin_tenure(&mut self, history: History, last: Seqno) {
         self.events.begin_tenure();
-        self.begin_salvage(&history, last);
         self.follow_history(history, last);
     }
 
-    fn salvage(&mut self, last: Seqno, change: &[u8]) {
-        Table::salvage(self, last, change);
+    fn salvager(&self, pending: &[Vec<u8>]) -> Option<Box<dyn braidstream_node::Salvager>> {
+        Some(Box::new(crate::table::Salvager::new(self, pending)))
     }
 
     fn discard_staged(&mut self) {
         self.wait_queues.wake_all();
-        self.pause_salvage();
         self.discard_pending();
     }
 
@@ -353,9 +351,7 @@ impl braidstream_node::Table for Table {
         now: UnixMillis,
         (_, scratch, _): &'w mut Self::Workspace,
     ) -> Expired<'w> {
-        if self.is_salvaging() {
-            return Expired { change: self.salvage_step(now, scratch), keys: 0, more: true };
-        } else if self.gate(false) != Gate::Open {
+        if self.gate(false) != Gate::Open {
             let change = self.own_step(now, scratch);
             return Expired { change, keys: 0, more: !change.is_empty() };
         }
@@ -384,7 +380,6 @@ impl braidstream_node::Table for Table {
     #[inline]
     fn age(&mut self) -> bool {
         self.age_tombstones();
-        self.age_salvage();
         self.warm() | self.age_sessions()
     }
 

@@ -87,9 +87,11 @@ pub trait Table: Sized + Send + 'static {
     /// a forced election or recovery, so nothing that was committed in those that it has is lost.
     fn begin_tenure(&mut self, _history: History, _last: Seqno) {}
 
-    /// While the node loads, shows it a change that was committed after a gap in the log, which now
-    /// ends at `last`. It may make the change anew, if a forced election goes on from there (rule D8).
-    fn salvage(&mut self, _last: Seqno, _change: &[u8]) {}
+    /// While the node loads, if the log has a gap after what is applied and the `pending` changes
+    /// (rule D8). With `None`, a forced election loses all that follows the gap.
+    fn salvager(&self, _pending: &[Vec<u8>]) -> Option<Box<dyn Salvager>> {
+        None
+    }
 
     /// Ends each tenure, even if nothing is staged.
     fn discard_staged(&mut self);
@@ -289,6 +291,16 @@ pub trait Table: Sized + Send + 'static {
     fn key_count(&self) -> u64 {
         0
     }
+}
+
+/// Keeps the writes that follow a gap in the log. It leaves its table as that is.
+pub trait Salvager: Send {
+    /// Takes the next change. That may build on writes that were lost in a gap.
+    fn take(&mut self, change: &[u8]);
+
+    /// The changes that make those writes after the table's pending ones, and after a record at `seqno`.
+    /// They are committed all at once, or never.
+    fn finish(self: Box<Self>, seqno: Seqno) -> Vec<Vec<u8>>;
 }
 
 /// A table, frozen at one seqno, that is read out while changes go on. Every [`Snapshot`] is one.

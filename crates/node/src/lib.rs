@@ -47,7 +47,7 @@ mod waiters;
 
 pub use admission::{Refusals, ReplyMemory, Reservation, WriteBudget};
 pub use application::{
-    Application, Call, Decline, Digest, Eviction, Expired, Table, TableSnapshot, Upcoming,
+    Application, Call, Decline, Digest, Eviction, Expired, Salvager, Table, TableSnapshot, Upcoming,
 };
 pub use chains::{Chain, Chains};
 pub use cluster_version::ClusterVersion;

@@ -75,11 +75,7 @@ impl Refusal {
                 "too many requests wait behind this blocking command; nothing was applied",
             ),
             Self::Loading => (Loading, All, "this copy has not caught up yet"),
-            Self::Torn => (
-                Loading,
-                All,
-                "this partition is taking a snapshot from its source, or salvaging its log",
-            ),
+            Self::Torn => (Loading, All, "this partition is taking a snapshot from its source"),
             Self::Fenced => {
                 (ClusterDown, All, "this node is fenced or being recovered; nothing was applied")
             }

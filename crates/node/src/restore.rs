@@ -11,14 +11,14 @@ use braidstream_replication::{
 
 use crate::arrival::Arrival;
 use crate::panics::{Panicked, contain};
-use crate::{Application, Reads, Spools, Table};
+use crate::{Application, Reads, Salvager, Spools, Table};
 
 /// One copy, for [`braidstream_log::load_with`].
-pub struct Restored<T: Table>(StoredCopy<Restoring<T>>, Salvage);
+pub struct Restored<T: Table>(StoredCopy<Restoring<T>>, Salvage, Salvaging);
 
 impl<T: Table> Default for Restored<T> {
     fn default() -> Self {
-        Self(StoredCopy::default(), Salvage::default())
+        Self(StoredCopy::default(), Salvage::default(), Salvaging::default())
     }
 }
 
@@ -32,13 +32,22 @@ impl<T: Table> Restored<T> {
         let kept = table.as_ref().map_or(0, T::opened_at);
         let restoring =
             Restoring { table, kept, spools: Some(spools.clone()), ..Restoring::default() };
-        Self(StoredCopy::<Restoring<T>>::default().map_state(|_| restoring), Salvage::default())
+        let copy = StoredCopy::<Restoring<T>>::default().map_state(|_| restoring);
+        Self(copy, Salvage::default(), Salvaging::default())
     }
 
     /// A table whose copy the journal has lost is left as it is, under a stand-in. Call it on the thread that loads.
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
         self.0.apply_gathered();
-        std::mem::take(&mut self.1).finish().for_each(|change| salvage(&mut self.0, &change));
+        let committed = self.1.committed();
+        std::mem::take(&mut self.1).finish().for_each(|change| self.2.take(&mut self.0, &change));
+        if let (Salvaging::Begun(salvager), Some(Standing { end: (_, last), .. })) =
+            (std::mem::take(&mut self.2), self.0.standing())
+        {
+            // They will follow the branch record.
+            let changes = contain(|| salvager.finish(last + 1)).unwrap_or_default();
+            self.0.keep_salvaged(changes, committed);
+        }
         if !self.matches_journal() {
             self.stand_in();
         }
@@ -82,7 +91,7 @@ impl<T: Table> Replay for Restored<T> {
     }
 
     fn salvage(&mut self, entry: Option<&[u8]>) {
-        self.1.read(entry, |change| salvage(&mut self.0, change));
+        self.1.read(entry, |change| self.2.take(&mut self.0, change));
     }
 
     fn mark_damaged(&mut self) {
@@ -108,12 +117,30 @@ impl<T: Table> Replay for Restored<T> {
     }
 }
 
-fn salvage<T: Table>(copy: &mut StoredCopy<Restoring<T>>, change: &[u8]) {
-    if let Some(Standing { end: (_, last), .. }) = copy.standing().filter(|_| !copy.is_stand_in()) {
-        copy.state_mut().change(|table| {
-            table.salvage(last, change);
-            Ok(())
-        });
+#[derive(Default)]
+enum Salvaging {
+    #[default]
+    NoGap,
+    Begun(Box<dyn Salvager>),
+    Impossible,
+}
+
+impl Salvaging {
+    fn take<T: Table>(&mut self, copy: &mut StoredCopy<Restoring<T>>, change: &[u8]) {
+        if let Self::NoGap = self {
+            *self = Self::begin(copy).map_or(Self::Impossible, Self::Begun);
+        }
+        // A panic costs only that change.
+        if let Self::Begun(salvager) = self {
+            _ = contain(|| salvager.take(change));
+        }
+    }
+
+    fn begin<T: Table>(copy: &mut StoredCopy<Restoring<T>>) -> Option<Box<dyn Salvager>> {
+        copy.apply_gathered();
+        let is_usable = !copy.is_stand_in() && !copy.state().has_panicked;
+        let table = copy.state().table.as_ref().ok().filter(|_| is_usable)?;
+        contain(|| table.salvager(&Vec::from_iter(copy.pending_changes()))).ok()?
     }
 }
 

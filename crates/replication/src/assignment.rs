@@ -123,6 +123,9 @@ pub struct Position {
     /// Its log counts as any other, but it could not serve.
     #[serde(default)]
     pub state_failed: bool,
+    /// How many committed changes it has read beyond a gap, and would keep if it were elected (rule D8).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub salvaged: u64,
 }
 
 fn is_zero<N: Default + PartialEq>(number: &N) -> bool {

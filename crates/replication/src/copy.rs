@@ -109,7 +109,8 @@ impl Deferred {
 
 pub(crate) struct Active<S: State> {
     pub streams: Vec<Outbound<S::Snapshot>>,
-    /// The seqno of this epoch's branch record, or of its last mending.
+    /// The seqno of this epoch's branch record, of the last change that it has salvaged, or of its
+    /// last mending.
     pub branch: Seqno,
     /// A mending has committed up to `branch`, which no majority has synced yet.
     pub is_unconfirmed: bool,
@@ -137,6 +138,12 @@ impl<S: State> Active<S> {
     /// Rule W2.
     pub fn is_established(&self, log: &Log<S>) -> bool {
         log.commit() >= self.branch && !self.is_unconfirmed
+    }
+
+    /// Whether it has records of its epoch that must commit together, and could still lose them. A copy
+    /// that got only some would outrank it then (rule D8).
+    pub fn must_sync_first(&self, log: &Log<S>) -> bool {
+        self.synced == 0 && log.history().0.last().is_some_and(|it| it.first < self.branch)
     }
 
     /// Frees the committed records that no consumer still needs.
@@ -266,6 +273,7 @@ impl<S: State> Copy<S> {
             damaged: self.stored.damaged,
             gone_back: self.stored.gone_back,
             state_failed: self.stored.state_failed,
+            salvaged: self.stored.salvaged().map_or(0, |it| it.committed),
         }
     }
 

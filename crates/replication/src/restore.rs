@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use crate::entry::Entry;
 use crate::journal::{Image, Replay, Standing};
 use crate::log::Log;
+use crate::salvage::Salvaged;
 use crate::wire::Data;
 use crate::{Epoch, History, Malformed, Seqno, Snapshot, State};
 
@@ -20,12 +21,14 @@ pub struct StoredCopy<S> {
     /// The journal holds another copy, which this start could not read and the next one may.
     pub(crate) is_stand_in: bool,
     pub(crate) log: Log<S>,
+    /// It is not journaled either, since each start reads past the gap again.
+    pub(crate) salvaged: Option<Box<Salvaged>>,
 }
 
 impl<S> StoredCopy<S> {
     /// The same copy, with its state in another form.
     pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> StoredCopy<T> {
-        let Self { log, promised, damaged, gone_back, state_failed, is_stand_in } = self;
+        let Self { log, promised, damaged, gone_back, state_failed, is_stand_in, salvaged } = self;
         StoredCopy {
             log: log.map_state(convert),
             promised,
@@ -33,6 +36,7 @@ impl<S> StoredCopy<S> {
             gone_back,
             state_failed,
             is_stand_in,
+            salvaged,
         }
     }
 
@@ -74,6 +78,7 @@ impl<S: State> StoredCopy<S> {
             gone_back: false,
             state_failed: false,
             is_stand_in: false,
+            salvaged: None,
         })
     }
 
@@ -90,6 +95,10 @@ impl<S: State> StoredCopy<S> {
     /// Its commit point.
     pub fn commit(&self) -> Seqno {
         self.log.commit()
+    }
+
+    pub(crate) fn end(&self) -> (Epoch, Seqno) {
+        (self.log.history().last_epoch(), self.log.last())
     }
 
     /// Like [`Replay::replay`], but gathers committed changes, since the cache misses of a group overlap.
@@ -126,7 +135,7 @@ impl<S: State> StoredCopy<S> {
     }
 
     fn clear_log(&mut self) {
-        self.log.checkpointed = 0;
+        (self.log.checkpointed, self.salvaged) = (0, None);
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
     }
@@ -216,10 +225,9 @@ impl<S: State> Replay for StoredCopy<S> {
     }
 
     fn standing(&self) -> Option<Standing> {
-        let end = (self.log.history().last_epoch(), self.log.last());
         // Nothing would show later that the state was replaced, and so no longer fits the old log.
         let could_mismatch = S::IS_DURABLE && self.is_stand_in;
-        (!could_mismatch).then_some(Standing { end, is_damaged: self.damaged })
+        (!could_mismatch).then_some(Standing { end: self.end(), is_damaged: self.damaged })
     }
 }
 

@@ -59,7 +59,7 @@ impl Table {
         let Identity { partition, cluster_version, session_charge, youth, warming } = identity;
         let Contents { hasher, mut items, metadata, search } = contents;
         items.youth = youth;
-        let (salvaged, pending, mark, events, wait_queues, hand, ancestry) = Default::default();
+        let (pending, mark, events, wait_queues, hand, ancestry) = Default::default();
         Self {
             partition,
             cluster_version,
@@ -74,7 +74,6 @@ impl Table {
             events,
             wait_queues,
             hand,
-            salvaged,
             warming,
         }
     }

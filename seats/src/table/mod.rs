@@ -94,6 +94,7 @@ pub use metadata::Metadata;
 pub use notes::{FIRST_VERSION_WITH_NOTES, Note, Notes, Swept};
 pub use prefetch::Prefetcher;
 pub use row::Row;
+pub(crate) use salvage::Salvager;
 pub use scan::{SCAN_CURSOR_BITS, SCAN_POSITION_BITS, scan_cursor_at};
 pub use scratch::Scratch;
 pub use session_memory::{SESSION_LIFETIME, SessionMemory};

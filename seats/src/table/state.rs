@@ -15,7 +15,6 @@ use crate::table::items::Items;
 use crate::table::metadata::Metadata;
 use crate::table::outcome::{Outcome, builds_on_old_value};
 use crate::table::pending::Pending;
-use crate::table::salvage::Salvaged;
 use crate::table::session_memory::Charge;
 use crate::table::sessions::Sessions;
 use crate::table::size::{Growth, Outline};
@@ -47,8 +46,6 @@ pub struct Table {
     pub(crate) warming: Warming,
     pub(super) ancestry: Ancestry,
     pub(super) cluster_version: ClusterVersion,
-    /// Only after damage to the log.
-    pub(super) salvaged: Option<Box<Salvaged>>,
 }
 
 /// The state at which a [`digest_mark`](crate::table::digest_mark) was applied.

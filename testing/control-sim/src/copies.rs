@@ -27,6 +27,7 @@ pub fn advance(process: &Process) {
                         damaged: false,
                         gone_back: false,
                         state_failed: false,
+                        salvaged: 0,
                     },
                 )
             }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use braidstream_replication::{Millis, NodeId};
 
 use super::reconciler::{Decision, Reconciler};
-use super::votes::Votes;
+use super::votes::{Votes, best_salvage};
 use crate::partition::{is_majority, nodes_where};
 use crate::{Phase, Step};
 
@@ -109,6 +109,12 @@ impl Reconciler<'_> {
     /// placement varies from block to block so that a failover spreads its partitions.
     fn winner(&self, votes: &Votes) -> Option<NodeId> {
         let Reconciler { view, partition, .. } = *self;
+        if votes.is_forced()
+            && !partition.keeps_commits
+            && let Some((node, _)) = best_salvage(partition, &votes.answers)
+        {
+            return Some(node);
+        }
         let home = partition.lent_to.unwrap_or(partition.destination().home);
         let best = votes.answers.iter().rev().max_by_key(|&&(node, position)| {
             (

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::health::{name_nodes, wait_cause};
 use super::view::View;
-use super::votes::Votes;
+use super::votes::{Votes, best_salvage};
 use crate::partition::{majority_of, nodes_where};
 use crate::{Command, Map, Member, Partition, PartitionStep, Room, Step};
 
@@ -51,7 +51,8 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         let answer = |node| Some((node, view.position(id, epoch, node)?));
         let mut present: Vec<_> =
             partition.assignment.holders().into_iter().filter_map(answer).collect();
-        present.sort_by_key(|(_, position)| Reverse(position.rank()));
+        let salvage = best_salvage(partition, &present);
+        present.sort_by_key(|&answer| Reverse((Some(answer) == salvage, answer.1.rank())));
         let holders = present.iter().map(|answer| answer.0);
         let mut copies: NodeList = holders.take(partition.assignment.copies.len()).collect();
         // Other nodes join with empty copies, so that later writes are still on two disks where that
@@ -68,8 +69,9 @@ pub(super) fn plan_force(view: &View) -> ForcePlan {
         }
         let mut missing: Vec<NodeId> = votes.silent().into_iter().chain(votes.lost()).collect();
         missing.sort_unstable();
-        let survivor = present.first().copied().filter(|(_, position)| position.branch_epoch != 0);
-        let safe_unless = votes.doubted().map(|nodes| nodes.to_vec());
+        let has_data = |(_, it): &(_, Position)| it.branch_epoch != 0 || it.salvaged > 0;
+        let survivor = present.first().copied().filter(has_data);
+        let safe_unless = votes.doubted().filter(|_| salvage.is_none()).map(|it| it.to_vec());
         let loss = PossibleLoss { partition: id, survivor, missing, safe_unless };
         let step = PartitionStep { partition: id, epoch, step: Step::Force { copies } };
         forced.push((loss, step, takes_room));
@@ -110,6 +112,10 @@ impl fmt::Display for PossibleLoss {
             return f.write_str(&nothing_is_lost_unless(doubted));
         }
         match self.survivor {
+            Some((node, Position { seqno, salvaged: 1.., .. })) => write!(
+                f,
+                "writes after seqno {seqno} may be lost, but for those that node {node} can still read"
+            ),
             Some((node, Position { seqno, .. })) => {
                 write!(f, "writes after seqno {seqno}, the last on node {node}, may be lost")
             }

@@ -4,8 +4,8 @@ use arrayvec::ArrayVec;
 use braidstream_replication::{Epoch, MAX_COPIES, NodeId, NodeList, PartitionId, Position};
 
 use super::view::View;
-use crate::Partition;
 use crate::partition::{majority_of, nodes_where};
+use crate::{Lineage, Partition};
 
 /// The answers that a partition's copies and next copies have given in its present epoch.
 pub(super) struct Votes<'a> {
@@ -122,4 +122,19 @@ impl<'a> Votes<'a> {
     fn answer_is(&self, node: NodeId, test: impl Fn(&Position) -> bool) -> bool {
         self.answers.iter().any(|(from, position)| *from == node && test(position))
     }
+}
+
+/// The damaged copy that a forced election should prefer, since it has more committed changes than
+/// the longest log has records, though not all in a row (rule D8).
+pub(super) fn best_salvage(
+    partition: &Partition,
+    answers: &[(NodeId, Position)],
+) -> Option<(NodeId, Position)> {
+    let longest = answers.iter().map(|(_, position)| position.rank()).max()?;
+    let last_break = Lineage::last_break(&partition.assignment);
+    // Seqnos from before a break may belong to writes that were given up.
+    let is_comparable = |it: &Position| it.branch_epoch >= last_break || longest.0 < last_break;
+    let kept = |it: &Position| it.committed.1 + it.salvaged;
+    let salvaging = answers.iter().filter(|(_, it)| it.salvaged > 0 && is_comparable(it));
+    salvaging.copied().max_by_key(|(_, it)| kept(it)).filter(|(_, it)| kept(it) > longest.1)
 }

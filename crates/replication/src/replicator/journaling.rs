@@ -56,7 +56,7 @@ impl Journal {
     #[inline]
     pub fn mark_repaired<S>(&mut self, partition: PartitionId, copy: &mut StoredCopy<S>) {
         if copy.needs_repair() {
-            (copy.damaged, copy.gone_back) = (false, false);
+            (copy.damaged, copy.gone_back, copy.salvaged) = (false, false, None);
             self.append(partition, &Entry::Repaired);
         }
     }

@@ -1,7 +1,7 @@
 //! A stream as its producer sees it: open, acknowledgements, end.
 
 use super::Replicator;
-use crate::copy::Role;
+use crate::copy::{Active, Role};
 use crate::outbound::{CatchUp, Outbound};
 use crate::overflow::Missed;
 use crate::sending::Interrupted;
@@ -118,7 +118,10 @@ impl<S: State> Replicator<S> {
         if peer < FIRST_OBSERVER_ID && !copy.assignment.is_held_by(peer) {
             return Err((EndReason::NotAHolder, 0));
         }
-        if peer >= FIRST_OBSERVER_ID && copy.active().is_some_and(|it| it.is_unconfirmed) {
+        let is_early = |it: &Active<S>| {
+            (it.is_unconfirmed && peer >= FIRST_OBSERVER_ID) || it.must_sync_first(&copy.stored.log)
+        };
+        if copy.active().is_some_and(is_early) {
             return Err((EndReason::NotActive, 0));
         }
         let (history, last) = (copy.stored.log.history(), copy.stored.log.last());

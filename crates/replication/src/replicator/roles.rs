@@ -97,18 +97,20 @@ impl<S: State> Replicator<S> {
 
     fn become_active(&mut self, partition: PartitionId) {
         let copy = &mut self.copies[usize::from(partition)];
-        let (epoch, log) = (copy.stored.promised, &mut copy.stored.log);
-        let last_epoch = log.history().last_epoch();
+        let (epoch, (last_epoch, journaled)) = (copy.stored.promised, copy.stored.end());
         if last_epoch >= epoch {
             return;
         }
         let is_same_reign = last_epoch > 0 && copy.reign.1 == last_epoch;
         copy.reign = (if is_same_reign { copy.reign.0 } else { epoch }, epoch);
-        let journaled = log.last();
         let id = HistoryId { epoch, tag: self.identity.random ^ u64::from(partition) };
+        let salvaged = copy.stored.take_salvaged(copy.assignment.forced_epoch);
+        let log = &mut copy.stored.log;
+        log.append(Record::Branch(id));
+        salvaged.into_iter().for_each(|change| _ = log.append(Record::Prepare(&change)));
         copy.role = Role::Active(Active {
             streams: Vec::new(),
-            branch: log.append(Record::Branch(id)),
+            branch: log.last(),
             journaled,
             synced: 0,
             misses_a_stream: true,

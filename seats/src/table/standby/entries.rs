@@ -286,6 +286,13 @@ pub(in crate::table) fn apply_effect(effect: Effect, txn: &mut Txn) {
     Entry::Effect { effect, is_new: false }.apply(txn);
 }
 
+/// For a part that this process has made, and that has no [`Entry::Clear`].
+pub(in crate::table) fn apply_part(mut part: &[u8], txn: &mut Txn) {
+    while !part.is_empty() {
+        Entry::read(&mut part).expect("it was just encoded").1.apply(txn);
+    }
+}
+
 pub(super) fn bury(txn: &mut Txn, key: &[u8]) {
     apply_effect(Effect::Delete { key }, txn);
 }

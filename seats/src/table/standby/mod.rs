@@ -12,8 +12,8 @@ use braidstream_replication::codec::{Reader, put_bytes};
 use braidstream_replication::{Branch, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::entries::apply_effect;
 pub use self::entries::{Conversion, Entries};
+pub(super) use self::entries::{apply_effect, apply_part};
 pub use self::parcel::KEY as PARCEL_KEY;
 use crate::commands::{split_header, suits_a_standby};
 use crate::resp::write;
@@ -159,7 +159,6 @@ impl Table {
         let record = if is_stale_read { &self.metadata.site } else { self.site_record() };
         match self.cluster_version.turn().max(record.turn) {
             turn if turn % 2 == 1 => Gate::Closed,
-            _ if self.is_salvaging() => Gate::Torn,
             turn if turn == record.turn => Gate::Open,
             _ if record.is_torn() => Gate::Torn,
             _ if is_stale_read => Gate::Open,
@@ -187,8 +186,17 @@ impl Table {
     pub(crate) fn begin_turn(&self, txn: &mut Txn) -> Record {
         let (old, turn) = (self.site_record(), self.cluster_version.turn());
         let place = old.place.filter(|_| turn == old.turn + 1 && old.turn % 2 == 1);
-        old.parcel.inspect(|_| parcel::discard(txn));
-        log(Record { turn, since: txn.base.newest(), place, parcel: None }, txn)
+        self.log_turn(Record { turn, since: txn.base.newest(), place, parcel: None }, txn)
+    }
+
+    /// Logs a turn that began in a damaged part of the log. With no place, it is copied whole.
+    pub(super) fn begin_lost_turn(&self, turn: u64, since: Seqno, txn: &mut Txn) {
+        self.log_turn(Record { turn, since, place: None, parcel: None }, txn);
+    }
+
+    fn log_turn(&self, record: Record, txn: &mut Txn) -> Record {
+        self.site_record().parcel.inspect(|_| parcel::discard(txn));
+        log(record, txn)
     }
 
     /// A standby that is mended is copied again. A site that sells must finish its parcel instead.

@@ -68,6 +68,7 @@ impl Copy {
             proven: self.proven,
             inherited: self.inherited,
             damaged: self.damaged,
+            salvaged: 0,
             gone_back: self.gone_back,
             state_failed: self.state_failed,
         }
