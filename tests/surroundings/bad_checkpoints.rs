@@ -199,3 +199,20 @@ fn assert_a_bad_inode_stops_no_node(known: Known) {
     }
     assert_filled(&rig);
 }
+
+#[test]
+fn a_checkpoint_that_cannot_be_read_costs_none_of_the_later_writes() {
+    let mut rig = running(1);
+    let file = fill_checkpoint(&mut rig);
+    let later = Vec::from_iter((0..16).map(|partition| rig.key(partition, "later")));
+    later.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, "bo"])));
+    Known::Nothing.stop_node(&mut rig);
+    start_with_two_unreadable_sectors(&mut rig, file);
+    accept_loss(&rig);
+    for _ in 0..2 {
+        later
+            .iter()
+            .for_each(|it| assert_eq!(rig.ask_until_served(&["GET", it]).as_str(), Some("bo")));
+        restart(&mut rig);
+    }
+}

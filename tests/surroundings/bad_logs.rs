@@ -163,16 +163,22 @@ fn spoil_frame_with(rig: &mut Rig, text: &str) {
 }
 
 #[test]
-fn a_gap_in_the_only_log_costs_none_of_the_keys_that_were_written_whole_after_it() {
+fn a_gap_in_the_only_log_costs_only_its_own_writes() {
     for restarts in [0, 2] {
         let mut rig = running(1);
-        let before =
-            ["SET {s}early ada", "SET {s}freed ada", "RPUSH {s}queue a", "SET {s}gap Q7xZ"];
+        let before = [
+            "SET {s}early ada",
+            "SET {s}freed ada",
+            "RPUSH {s}queue a",
+            "SET {s}old ada PX 900000",
+            "SET {s}gap Q7xZ",
+        ];
         let after =
             ["DEL {s}freed", "SET {s}held bo PX 900000", "PERSIST {s}held", "HSET {s}cart seat 1"];
         before.iter().chain(&after).for_each(|it| drop(rig.say(it)));
-        let script = "redis.call('SET', KEYS[1], 1) redis.call('RPUSH', KEYS[2], 'b')";
-        rig.ask_until_served(&["EVAL", script, "2", "{s}half", "{s}queue"]);
+        let script = "redis.call('SET', KEYS[1], 1) redis.call('RPUSH', KEYS[2], 'b') \
+            redis.call('PERSIST', KEYS[3])";
+        rig.ask_until_served(&["EVAL", script, "3", "{s}order", "{s}queue", "{s}old"]);
         let script = "for i = 1, 3000 do redis.call('SET', KEYS[1] .. i, i) end";
         rig.ask_until_served(&["EVAL", script, "1", "{s}"]);
         fill(&rig);
@@ -187,12 +193,49 @@ fn a_gap_in_the_only_log_costs_none_of_the_keys_that_were_written_whole_after_it
             rig.disconnect();
             assert_filled(&rig);
             rig.ask_until_served(&["GET", "{s}early"]);
-            let reads =
-                ["GET {s}early", "EXISTS {s}gap {s}freed {s}half", "GET {s}held", "PTTL {s}held"];
+            let reads = ["GET {s}early", "EXISTS {s}gap {s}freed", "GET {s}held", "PTTL {s}held"];
             assert_eq!(reads.map(|it| rig.say(it)), ["ada", "0", "bo", "-1"]);
-            let reads = ["HGET {s}cart seat", "LLEN {s}queue", "MGET {s}1 {s}1500 {s}3000"];
-            assert_eq!(reads.map(|it| rig.say(it)), ["1", "1", "1 1500 3000"]);
+            let reads = ["GET {s}order", "LRANGE {s}queue 0 -1", "PTTL {s}old"];
+            assert_eq!(reads.map(|it| rig.say(it)), ["1", "a b", "-1"]);
+            let reads = ["HGET {s}cart seat", "MGET {s}1 {s}1500 {s}3000"];
+            assert_eq!(reads.map(|it| rig.say(it)), ["1", "1 1500 3000"]);
             assert!(!restart(&mut rig));
+        }
+    }
+}
+
+/// Most actives move on as soon as they can, and the stale copy may have the longest unbroken log.
+#[test]
+fn a_gap_in_the_only_current_log_of_three_costs_no_later_write() {
+    const SALES: &str = "for i = 1, 5000 do redis.call('SET', KEYS[1] .. i, i) end";
+    for is_gap_on_the_stale_copy in [false, true] {
+        let mut rig = running(3);
+        let shows = Vec::from_iter((0..16).map(|partition| rig.key(partition, "show")));
+        let write_to_all = |rig: &Rig, value| {
+            shows.iter().for_each(|key| drop(rig.ask_until_served(&["SET", key, value])));
+        };
+        if is_gap_on_the_stale_copy {
+            ["Q7xZ", "later"].into_iter().for_each(|value| write_to_all(&rig, value));
+            rig.verify();
+        }
+        rig.cluster.kill(2).unwrap();
+        ["first", "Q7xZ", "second", "third"].into_iter().for_each(|it| write_to_all(&rig, it));
+        shows.iter().for_each(|key| drop(rig.ask_until_served(&["EVAL", SALES, "1", key])));
+        ["fourth", "last"].into_iter().for_each(|value| write_to_all(&rig, value));
+        rig.cluster.kill(1).unwrap();
+        spoil_frame_with(&mut rig, "Q7xZ");
+        fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+        rig.cluster.start_stopped().unwrap();
+        accept_loss(&rig);
+        start_and_wait(&mut rig);
+        rig.verify();
+        for show in &shows {
+            let script = "local n = 0 for i = 1, 5000 do n = n + redis.call('EXISTS', KEYS[1] .. i) end \
+                return redis.call('GET', KEYS[1]) .. n";
+            assert_eq!(
+                rig.ask_until_served(&["EVAL", script, "1", show]).as_str(),
+                Some("last5000")
+            );
         }
     }
 }

@@ -16,6 +16,9 @@ use crate::frame::{Blocks, Scanner};
 
 pub(crate) const HEADER_BYTES: usize = 8;
 const KIND_BITS: u32 = 2;
+/// The longest record that is sought byte by byte. Noise can pass for a header of any length, and each
+/// costs a checksum.
+const MAX_SOUGHT_BYTES: u64 = 1 << 20;
 /// What a block of a run takes in a file beside its own bytes: a record's header, and the byte that
 /// makes it a journal entry.
 pub(crate) const RUN_BLOCK_OVERHEAD_BYTES: usize = HEADER_BYTES + 1;
@@ -147,6 +150,60 @@ impl LayerReader {
             }
         }
         Ok(true)
+    }
+
+    /// [Shows](Replay::salvage) the copy the entries of all the sound records, and the gaps between them.
+    pub fn salvage(
+        mut self,
+        copy: &mut impl Replay,
+        (file, scanner): (&dyn File, &mut Scanner),
+    ) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        scanner.seek(self.unread.start);
+        while !self.is_done() {
+            let Some((kind, payload, length)) = self.next_record(file, scanner)? else {
+                copy.salvage(None);
+                self.skip_damage(file, scanner)?;
+                continue;
+            };
+            let batch = (kind != Kind::RunBlock)
+                .then(|| unpack(payload, kind == Kind::CompressedBatch, &mut buffer));
+            match batch.flatten().filter(|it| !it.is_empty()) {
+                Some(batch) => entries(batch).flatten().for_each(|it| copy.salvage(Some(it.1))),
+                None => copy.salvage(None),
+            }
+            self.unread.start += length;
+        }
+        Ok(())
+    }
+
+    /// Goes on to the next sound record. The bad one's header may well be right.
+    fn skip_damage(&mut self, file: &dyn File, scanner: &mut Scanner) -> io::Result<()> {
+        let Range { start, end } = self.unread;
+        let length_at = |at, scanner: &mut Scanner| {
+            let header = scanner.read(file, at..end, HEADER_BYTES)?;
+            let length = header.filter(|it| **it != [0; HEADER_BYTES]).and_then(record_bytes);
+            io::Result::Ok(length.map(|it| it as u64))
+        };
+        if let Some(length) = length_at(start, scanner)?.filter(|it| start + it < end) {
+            self.unread.start += length;
+            scanner.seek(self.unread.start);
+            if self.next_record(file, scanner)?.is_some() {
+                return Ok(());
+            }
+            scanner.seek(start);
+        }
+        for at in start + 1..end {
+            self.unread.start = at;
+            if self.layer.records.is_some()
+                && length_at(at, scanner)?.is_some_and(|it| it <= MAX_SOUGHT_BYTES)
+                && self.next_record(file, scanner)?.is_some()
+            {
+                return Ok(());
+            }
+        }
+        self.unread.start = end;
+        Ok(())
     }
 
     /// With how much of the file it takes. `None` unless it is intact.

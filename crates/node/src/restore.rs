@@ -65,6 +65,17 @@ impl<T: Table> Restored<T> {
         Ok((copy.with_failed_state(), table))
     }
 
+    /// All that it ignores follows a gap, and is salvaged unless the unread copy has been given up.
+    #[cold]
+    fn replay_on_stand_in(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        self.0.replay(entry)?;
+        match self.is_stand_in() {
+            true => self.salvage(Some(entry)),
+            false => (self.1, self.2) = Default::default(),
+        }
+        Ok(())
+    }
+
     /// A durable table is never ahead of the journal's commit point, or behind its checkpoint, unless
     /// one of the two has been damaged or replaced. A table that has failed says nothing about the
     /// journal, which must be kept for the next start.
@@ -86,6 +97,9 @@ impl<T: Table> Restore for Restored<T> {
 
 impl<T: Table> Replay for Restored<T> {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        if self.is_stand_in() {
+            return self.replay_on_stand_in(entry);
+        }
         // What a durable table fails on must be known before its journal is judged.
         if T::IS_DURABLE { self.0.replay(entry) } else { self.0.replay_in_groups(entry) }
     }
@@ -100,6 +114,7 @@ impl<T: Table> Replay for Restored<T> {
 
     fn stand_in(&mut self) {
         self.0.stand_in();
+        (self.1, self.2) = Default::default();
     }
 
     fn is_stand_in(&self) -> bool {
@@ -138,7 +153,8 @@ impl Salvaging {
 
     fn begin<T: Table>(copy: &mut StoredCopy<Restoring<T>>) -> Option<Box<dyn Salvager>> {
         copy.apply_gathered();
-        let is_usable = !copy.is_stand_in() && !copy.state().has_panicked;
+        // A durable table under a stand-in is still the unread copy's.
+        let is_usable = !(copy.state().has_panicked || (T::IS_DURABLE && copy.is_stand_in()));
         let table = copy.state().table.as_ref().ok().filter(|_| is_usable)?;
         contain(|| table.salvager(&Vec::from_iter(copy.pending_changes()))).ok()?
     }

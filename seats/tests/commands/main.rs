@@ -9,6 +9,7 @@ mod fingerprints;
 mod limits;
 mod on_disk;
 mod programs;
+mod salvage;
 mod sandbox;
 mod scripts;
 #[path = "../support/mod.rs"]

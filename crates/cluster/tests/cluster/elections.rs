@@ -220,6 +220,26 @@ fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
     world.settle();
 }
 
+#[test]
+fn a_forced_election_goes_to_the_copy_that_keeps_the_most_writes() {
+    for (more, winner) in [(0, 2), (1, 1)] {
+        let mut world = with_node_2_behind(3);
+        wipe(&mut world, 0);
+        let stale = world.node(2).disk[&0].log.len() as u64;
+        let copy = world.node(1).disk.get_mut(&0).unwrap();
+        copy.log.truncate(1);
+        (copy.damaged, copy.committed, copy.salvaged) = (true, 0, stale + more);
+        world.start(1);
+        assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);
+        let plan = world.controller.plan_force();
+        assert_eq!(plan.losses[0].survivor.unwrap().0, winner);
+        world.committed[0].0.clear();
+        world.apply(plan.command);
+        world.run_until(500, |world| world.partition(0).active().is_some());
+        assert_eq!(world.partition(0).active(), Some(winner));
+    }
+}
+
 /// A new cluster has elected an active, and has not filled node 1's copy.
 fn with_an_unfilled_copy(nodes: NodeId) -> World {
     let mut world = World::new(nodes, 1, Settings::default(), 0);

@@ -14,7 +14,7 @@ use super::{Cause, LoadProgress, Source};
 use crate::fallback::{Fallback, Generation};
 use crate::frame::Scanner;
 use crate::image_file::ImageWriter;
-use crate::layer::LayerReader;
+use crate::layer::{Layer, LayerReader};
 use crate::manifest::{Manifest, Slot};
 use crate::{Error, FileName, Position};
 
@@ -128,11 +128,13 @@ impl Source<'_> {
             if !partitions.contains(&index) || !has_files {
                 continue;
             }
-            let has_layers = self.can_read_upper_layers(index as PartitionId, &slot)?;
-            let has_gap = rebuild.cause().is_some();
+            let (partition, scanner) = (index as PartitionId, &mut Scanner::new(self.options));
+            let unread = self.unreadable_layers(partition, &slot, scanner)?;
+            let (has_layers, has_gap) = (unread.is_empty(), rebuild.cause().is_some());
             if has_gap || !has_layers {
                 let (Recorder { batches, salvaged, .. }, copy) =
                     (rebuild.copy, &mut rebuilt[index].copy);
+                self.salvage_layers((partition, unread), scanner, copy)?;
                 // Behind a bad layer, the whole log follows the gap.
                 for batch in batches.iter().filter(|_| !has_layers) {
                     entries(batch).flatten().for_each(|(_, entry)| copy.salvage(Some(entry)));
@@ -162,18 +164,22 @@ impl Source<'_> {
         writer.close().map(|_| has_taken)
     }
 
-    /// Whether an old slot would now load past the layers that the copy has kept of it.
-    fn can_read_upper_layers(&self, partition: PartitionId, slot: &Slot) -> io::Result<bool> {
-        let mut scanner = Scanner::new(self.options);
-        for &layer in slot.layers.iter().skip(1).filter(|layer| !layer.has_run()) {
+    /// An old slot's layers from the first upper one that cannot be read.
+    fn unreadable_layers<'s>(
+        &self,
+        partition: PartitionId,
+        slot: &'s Slot,
+        scanner: &mut Scanner,
+    ) -> io::Result<&'s [Layer]> {
+        for (place, &layer) in slot.layers.iter().enumerate().skip(1) {
             let mut read = || {
                 let (file, copy) = (self.files.open(layer.file)?, &mut Recorder::default());
-                LayerReader::new(partition, layer).replay(copy, (&*file, &mut scanner), |_| true)
+                LayerReader::new(partition, layer).replay(copy, (&*file, scanner), |_| true)
             };
-            if !(read()? || (self.files.restore_sector(layer)? && read()?)) {
-                return Ok(false);
+            if !(layer.has_run() || read()? || (self.files.restore_sector(layer)? && read()?)) {
+                return Ok(&slot.layers[place..]);
             }
         }
-        Ok(true)
+        Ok(&[])
     }
 }

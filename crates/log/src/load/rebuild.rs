@@ -126,8 +126,11 @@ impl<R: Replay> Rebuild<R> {
                     }
                 } else if place > 0 && !layer.has_run() && can_fall_back {
                     // The copy keeps what came before, as if the log had been damaged there.
-                    let earlier = Self::from_first_layers(source, scanner, (index, place), open)?;
+                    let mut earlier =
+                        Self::from_first_layers(source, scanner, (index, place), open)?;
                     if earlier.cause().is_none() {
+                        let unread = (partition, &slot.layers[place..depth]);
+                        source.salvage_layers(unread, scanner, &mut earlier.copy)?;
                         let health = Health::Prefix(Cause::File(name), slot.position);
                         return Ok(Self { health, sound_layers: Some(place), ..earlier });
                     } else if earlier.sound_layers.is_some() {
@@ -136,6 +139,7 @@ impl<R: Replay> Rebuild<R> {
                 }
                 let Some(empty) = stand_in() else { return reset(name) };
                 (copy, unread) = (empty, Some(name));
+                source.salvage_layers((partition, &slot.layers[..=place]), scanner, &mut copy)?;
             }
         }
         Ok(Self { runs, unread: unread.map(Cause::File), ..Self::new(copy, slot) })
@@ -250,6 +254,21 @@ impl<R: Replay> Rebuild<R> {
         slot.lost.push(lost_from..end);
         self.copy.mark_damaged();
         self.copy
+    }
+}
+
+impl Source<'_> {
+    /// Shows a copy what it cannot replay of the layers that hold log (rule D8).
+    pub(super) fn salvage_layers(
+        &self,
+        (partition, layers): (PartitionId, &[Layer]),
+        scanner: &mut Scanner,
+        copy: &mut impl Replay,
+    ) -> io::Result<()> {
+        layers.iter().filter(|layer| !layer.has_run()).try_for_each(|&layer| {
+            let file = self.files.open(layer.file)?;
+            LayerReader::new(partition, layer).salvage(copy, (&*file, scanner))
+        })
     }
 }
 

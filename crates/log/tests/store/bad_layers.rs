@@ -10,6 +10,8 @@ use braidstream_log::{
 use braidstream_replication::Malformed;
 use braidstream_replication::journal::{self, Image, Replay, Standing, put_entry};
 use braidstream_replication::wire::Data;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 const FILE: FileName = FileName::Checkpoint(0);
 const FILE_BYTES: usize = 4 << 20;
@@ -23,12 +25,17 @@ pub struct Opened {
     pub entries: Vec<Vec<u8>>,
     pub stack: Stack,
     is_damaged: bool,
+    salvaged: Vec<Vec<u8>>,
 }
 
 impl Replay for Opened {
     fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
         self.entries.push(entry.to_vec());
         Ok(())
+    }
+
+    fn salvage(&mut self, entry: Option<&[u8]>) {
+        self.salvaged.extend(entry.map(Vec::from));
     }
 
     fn mark_damaged(&mut self) {
@@ -252,17 +259,56 @@ fn a_second_bad_sector_beside_one_with_keys_and_their_index_does_not_cost_the_co
     assert!(keys.is_some_and(|keys| keys > 20_000 - 3 * 200), "{keys:?}");
 }
 
-/// This one is the first, and too large for an outline.
+/// Like [`Opened`], but an empty copy can stand in for it.
+#[derive(Default)]
+struct WithStandIn(Opened, bool);
+
+impl Replay for WithStandIn {
+    fn replay(&mut self, entry: &[u8]) -> Result<(), Malformed> {
+        self.0.replay(entry)
+    }
+
+    fn salvage(&mut self, entry: Option<&[u8]>) {
+        self.0.salvage(entry);
+    }
+
+    fn mark_damaged(&mut self) {}
+
+    fn stand_in(&mut self) {
+        self.1 = true;
+    }
+
+    fn is_stand_in(&self) -> bool {
+        self.1
+    }
+}
+
+impl Restore for WithStandIn {
+    fn open_stack(&mut self, _: Stack) -> Result<(), Malformed> {
+        Ok(())
+    }
+}
+
+/// This one is the first, and too large for an outline. Each entry fills a record of its own.
 #[test]
-#[should_panic(expected = "known bug:")]
-fn two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy() {
-    let entries = Vec::from_iter((b'a'..=b'z').map(|letter| vec![letter; 500]));
-    let (disk, _) = with_image(Entries(entries.into()));
-    overwrite(&disk, 1);
-    assert!(!start(&disk).copies[0].entries.is_empty());
-    overwrite(&disk, 2);
-    let is_kept = !start(&disk).copies[0].entries.is_empty();
-    assert!(is_kept, "known bug: the parity gives back only one sector");
+fn two_bad_sectors_of_a_layer_without_a_run_cost_only_their_own_entries() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut noise =
+        || Vec::from_iter(std::iter::repeat_with(|| random.random::<u8>()).take(300_000));
+    let entries = Vec::from_iter((0..8).map(|_| noise()));
+    // Within a record, across a header, and at the layer's start.
+    for (sector, lost) in [(100, 1..2), (146, 1..3), (0, 0..1)] {
+        let (disk, _) = with_image(Entries(entries.clone().into()));
+        overwrite(&disk, sector);
+        assert!(start(&disk).copies[0].entries == entries);
+        overwrite(&disk, sector + 1);
+        let mut sound = entries.clone();
+        sound.drain(lost);
+        for _ in 0..2 {
+            let loaded = load::<WithStandIn, _>(disk.clone(), options(), 1, &Default::default());
+            assert!(loaded.unwrap().copies[0].0.salvaged == sound, "sector {sector}");
+        }
+    }
 }
 
 #[test]
@@ -279,7 +325,13 @@ fn an_empty_copy_whose_image_is_unreadable_keeps_what_it_has_logged_since() {
 /// A disk with a run and carried entries above it, the file that has those, and all the entries.
 fn with_carried_entries() -> (FakeDisk, FileName, Vec<Vec<u8>>) {
     let (disk, _) = with_layer(20);
-    let mut open = start(&disk);
+    let carried = carry(&disk, start(&disk));
+    let entries = start(&disk).copies.remove(0).entries;
+    (disk, carried, entries)
+}
+
+/// Logs entries until a round carries them, and then one more.
+fn carry(disk: &FakeDisk, mut open: Loaded<Opened>) -> FileName {
     let carried = (1..30).find_map(|token| {
         log_an_entry(&mut open, token);
         while open.store.poll_stack().is_some() {}
@@ -290,9 +342,7 @@ fn with_carried_entries() -> (FakeDisk, FileName, Vec<Vec<u8>>) {
         names.find(|&name| matches!(name, FileName::Checkpoint(_)) && name != FILE)
     });
     log_an_entry(&mut open, 30);
-    drop(open);
-    let entries = start(&disk).copies.remove(0).entries;
-    (disk, carried.unwrap(), entries)
+    carried.unwrap()
 }
 
 #[test]
@@ -305,6 +355,25 @@ fn bad_sectors_in_carried_entries_do_not_cost_the_runs_beneath_them() {
         assert_eq!(loaded.damage.len(), usize::from(is_first));
         drop(loaded);
         assert_eq!(keys_after(&disk, |_| {}), Some(20));
+    }
+}
+
+#[test]
+fn bad_sectors_in_carried_entries_cost_only_their_own_record() {
+    let (disk, _) = with_layer(20);
+    let (mut open, mut random) = (start(&disk), Xoshiro256PlusPlus::seed_from_u64(1));
+    let mut noise =
+        || Vec::from_iter(std::iter::repeat_with(|| random.random::<u8>()).take(300_000));
+    let (entries, mut batch) = (Vec::from_iter((0..4).map(|_| noise())), Vec::new());
+    entries.iter().for_each(|entry| put_entry(&mut batch, 0, entry));
+    open.store.append(batch, 0);
+    let carried = carry(&disk, open);
+    disk.edit(carried, |bytes| bytes[80 * SECTOR_BYTES..][..2 * SECTOR_BYTES].fill(0xa5));
+    for _ in 0..2 {
+        let Opened { mut salvaged, is_damaged, .. } = start(&disk).copies.remove(0);
+        assert!(is_damaged && salvaged.last().is_some_and(|it| it == LOGGED));
+        salvaged.retain(|it| it != LOGGED);
+        assert!(salvaged == [0, 2, 3].map(|it| &entries[it][..]));
     }
 }
 

@@ -17,6 +17,7 @@ mod rebuilds;
 mod resuming;
 mod returning;
 mod rollback;
+mod salvage;
 mod sharing;
 mod slow_lines;
 mod throttling;

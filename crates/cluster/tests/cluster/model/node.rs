@@ -23,6 +23,7 @@ pub struct Copy {
     pub damaged: bool,
     pub gone_back: bool,
     pub state_failed: bool,
+    pub salvaged: u64,
 }
 
 #[derive(Default)]
@@ -68,7 +69,7 @@ impl Copy {
             proven: self.proven,
             inherited: self.inherited,
             damaged: self.damaged,
-            salvaged: 0,
+            salvaged: self.salvaged,
             gone_back: self.gone_back,
             state_failed: self.state_failed,
         }

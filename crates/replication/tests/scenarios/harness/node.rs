@@ -54,11 +54,17 @@ impl Node {
     }
 
     pub fn load(&mut self) {
+        self.load_and(|_| {});
+    }
+
+    /// `amend` gets the first partition's copy, as the journal leaves it.
+    pub fn load_and(&mut self, amend: impl FnOnce(&mut StoredCopy<Pairs>)) {
         let mut copies: Vec<StoredCopy<Pairs>> = Vec::new();
         copies.resize_with(self.identity.partitions, Default::default);
         for (partition, entry) in journal::entries(&self.disk).map(Result::unwrap) {
             copies[usize::from(partition)].replay(entry).unwrap();
         }
+        amend(&mut copies[0]);
         self.replicator.handle_loaded(copies);
     }
 
