@@ -69,7 +69,7 @@ The simulator's copies have no standing, so it takes no fallback, but for [one a
 - A gap costs the older keys in its range too, unless another copy supplies them, and `mend` fetches at most 24 MiB. That is about the share of the partition that the gap has of its run.
   On a node with many partitions, some small runs' indexes do not fit in the manifest. No rule can do better without another copy of the index.
 - Without an outline, a bad footer or entry with a bad duplicate still costs the copy. There is none at the first start on an older folder, for a run that has just arrived from a peer, on a disk with no room for it, or for entries of over 2 KiB.
-- Two bad sectors in a layer without a run cost what came after it, as in the log. If it is the first and has no outline, that is the whole copy.
+- Two bad sectors in a layer without a run cost the records that they touch, as in the log. A forced election [keeps the rest](bugs/k01-080-damage-costs-later-writes.md).
 
 ### None of that is lost in silence
 
@@ -96,7 +96,7 @@ Take two runs that differ only in one write: in the first, a seat was released a
 
 What is left is the same in both runs, and the older run names a buyer who is right in only one. A further copy of the index or the entries moves the case to further sectors.
 
-The third is no limit. Keys that were written whole after the damage [are now kept](bugs/k01-080-damage-costs-later-writes.md), though the copy then holds a state that never was.
+The third is no limit. The writes after the damage [are now kept](bugs/k01-080-damage-costs-later-writes.md), though the copy then holds a state that never was.
 
 ## Tests
 

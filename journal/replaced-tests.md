@@ -477,3 +477,12 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 |---|---|---|
 | The two of `a_stop_leaves_redis_py_no_reason_to_repeat…` | A stop now refuses [one request ahead](stopping.md#a-sender-that-pauses). | They demand exactly one more `UNAVAILABLE` before the close. |
 | `a_gateway_does_not_choose_between_unrelated_clusters`, and `a_gateway_that_reaches_only_an_empty_site…` | Their second halves demanded a start beside a silent stranger, which was [the bug](bugs/new-gateway-reaches-only-an-empty-site.md). | The first demands a wait. What they guarded is in `a_gateway_stays_at_the_site_that_sells_when_a_new_one_starts` and `a_gateway_starts_though_it_lists_a_removed_node`. |
+
+## After the salvage moved into the election
+
+| Test | What was wrong with it | Now |
+|---|---|---|
+| `a_gap_in_the_only_log_costs_none_of_the_keys…` | It demanded that a transaction with an edit be lost. | `…costs_only_its_own_writes` demands that it be kept. |
+| The test of `Salvage` | It demanded that the last change before a second gap be dropped, though that may have been acknowledged. | It demands that it be kept. |
+| `only_a_forced_election_that_goes_on_from_the_gap…`, and the expected failure of a move | They called the table's steps, which are gone. | `scenarios/salvage.rs`, and a test on three real nodes |
+| `two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy`, an expected failure | It asked that any entry be replayed. | `…cost_only_their_own_entries` demands that exactly the sound ones be salvaged. |

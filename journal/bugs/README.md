@@ -11,7 +11,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Losses and wrong answers
 
-- If bad sectors hit the log of the only current copy, or [a checkpoint that is stored like one](../gaps-in-runs.md#what-is-left), the partition refuses until you accept the loss. Any later write can be lost too, even half a transaction, and rarely the whole copy. [More](k01-080-damage-costs-later-writes.md)
+- If bad sectors hit a copy's log, and its last good peer is lost while repairing it, a forced election [loses the later writes](k01-080-damage-costs-later-writes.md) that it had yet to get.
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
 - A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
@@ -524,8 +524,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
-| 1 | Open | [A move of the active cuts the salvage short](new-hand-over-cuts-the-salvage.md) |
-| 1 | Open | [The salvage drops the confirmation of an older hold](new-salvage-drops-a-confirmed-hold.md) |
+| 1 | Fixed | [A move of the active cuts the salvage short](new-hand-over-cuts-the-salvage.md) |
+| 1 | Fixed | [The salvage drops the confirmation of an older hold](new-salvage-drops-a-confirmed-hold.md) |
 | 1 | Partly fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
 | 1 | Fixed | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
 | 1 | Fixed | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |

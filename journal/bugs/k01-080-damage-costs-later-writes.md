@@ -1,32 +1,40 @@
 # K1: damage in the only current log costs all later writes
 
-Rank 1, after several faults. Partly fixed. A known issue of 0.8.0, found by a developer, a model. The partition refuses until an operator accepts the loss.
+Rank 1, after several faults. Fixed, but for a repair that is cut short. A known issue of 0.8.0, found by a developer, a model. The partition refuses until an operator accepts the loss.
 
 **Cause.** A copy is a state and the unbroken series of changes after it. Loading stopped at the first gap, since the replication layer has no way to hold a log with a hole.
 
-**Fix.** Rule D8. The copy still ends at the gap, so peers repair it as before, and a fault that passes costs nothing. But loading reads on, leaves out what was aborted or rolled back, and keeps each key's last whole value in memory. Each later start does so again from the files that were set aside.
-If a forced election goes on from exactly that log's end, the table writes those keys as new changes, and answers `LOADING` meanwhile. After any other election it drops them.
+**Fix.** Rule D8. The copy still ends at the gap, so peers repair it as before, and a fault that passes costs nothing. But loading reads on, leaves out what was aborted or rolled back, and makes each later write in a fork of the table. It keeps the difference, as changes.
 
-Strings, new small hashes, deletions, and the expiries of those keys are kept. So are holds that were taken after the gap, and their confirmations. But any of these can still be lost, as listed below.
+- If the copy is elected by force, it logs them with its branch record, in one frame. The epoch is established only at the last of them. Until then nothing is answered, no peer is proven or in step, and so no handover or election can leave a part behind.
+- It takes no stream before that frame is synced. Otherwise a peer with a part would outrank it after a crash.
+- A forced election prefers it to a stale copy with a longer unbroken log, if it has more committed changes than that has records.
+- A layer without a run is read past its bad records in the same way. An empty copy that stands in for unreadable layers salvages all that follows them.
 
 | Option | Verdict |
 |---|---|
-| Go on after the gap, and apply what comes | An edit builds on a value that the gap may have replaced. The result would be a value that no client wrote. |
-| Apply the whole writes while loading | The copy would differ from its peers at the same seqno, and they may yet repair it by their log. |
+| Apply the later writes while loading | The copy would differ from its peers at the same seqno, and they may yet repair it by their log. |
 | A command that replays them afterwards | It would race the first new sales. |
 | Parity for the log | It moves the case to one more sector, and costs every write. |
-| Keep the whole writes of a change that also has edits | Our first plan. `RENAME` of a list is a deletion and an edit, so the list would vanish. Such a change is left out whole. |
-| **New changes, before the forced partition opens** | Built. The log's write path is unchanged. |
+| The table writes them in steps, and answers `LOADING` | Built first ([what it lost](new-hand-over-cuts-the-salvage.md)), and deleted. |
+| The same, but refusing handovers, with a replicated mark | A failover would leave a partition that is closed until that node returns, and a new kind of state. The election's rules already say that. |
+| Leave out each change that edits a key | Built first ([what it lost](new-salvage-drops-a-confirmed-hold.md)). |
+| Log every later change anew | Every damaged start would hold the rest of its log in memory, up to a gigabyte, though peers nearly always repair it. |
+| **The difference, with the branch record** | Built. The write path is unchanged, and each request tests one field less. |
 
-**Tests.** `a_gap_in_the_only_log_costs_none_of_the_keys_that_were_written_whole_after_it` runs a real node, also with restarts before the election. `a_copy_that_its_peers_repair_writes_nothing_of_what_followed_its_gap`, `only_a_forced_election_that_goes_on_from_the_gap_writes_the_keys` and the test of `Salvage` check that nothing else comes back.
+| Three nodes, one bad byte | Lost before | Now |
+|---|---|---|
+| 200,000 later keys | 101,432 | 0 |
+| 100,000, and the active is killed after 20 ms | 83,616 | 0 |
+| 20,000, and a stale copy has the gap | 20,000 | 0 |
 
-**Cost.** A forced partition can now hold a state that never was: a later write is kept, and an earlier one in the gap is not. Until it is repaired, a damaged copy holds those keys in memory, outside the node's count. Each request tests one more field.
+**Tests.** `a_gap_in_the_only_log_costs_only_its_own_writes`, `a_gap_in_the_only_current_log_of_three_costs_no_later_write` and `a_checkpoint_that_cannot_be_read_costs_none_of_the_later_writes` run real nodes. `every_key_that_the_gap_did_not_write_is_right_and_the_others_are_sound` has 400 random logs of all types. `scenarios/salvage.rs` crashes the active in each millisecond. The layers' tests are in `bad_layers.rs`.
+
+**Cost.** A forced partition can hold a state that never was: a later write is kept, and an earlier one in the gap is not. Observers get the difference, and not the transactions. Until it is repaired, a damaged copy holds that difference in memory, outside the node's count. An election's answer has one more optional field.
 
 **What is left.**
 
-- The gap's own writes, which is [a limit](../bad-blocks.md#why-they-cannot-be-kept).
-- Later changes that edit a hash or collection, with the rest of their transaction. Those on a key that was made after the gap could be kept too.
-- [A new expiry of an older key](new-salvage-drops-a-confirmed-hold.md), with the rest of its transaction.
-- The keys that are not yet written if the active fails or [moves](new-hand-over-cuts-the-salvage.md) meanwhile. On three nodes that was half of them, with no further fault.
-- All of them, if another copy wins the election.
-- A copy whose first layer is bad and has no run. `two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy` is expected to fail.
+- The gap's own writes, which is [a limit](../bad-blocks.md#why-they-cannot-be-kept). A gap is a whole frame or record. If a stale copy has them, the election keeps either those or the later ones, whichever are more.
+- A copy that has begun to catch up gives up its salvage, which fits only the log that it was made for. If its source is then lost for good, so are the writes that it had yet to get. That takes the damage, and the loss of both other copies within the repair. `a_repair_that_is_cut_short_costs_none_of_the_salvage` is expected to fail. To fix it, the copy would have to keep the old files until it has caught up, and salvage again from its new end.
+- A copy whose manifest or whole checkpoint file is gone has nothing to read on from.
+- A standby salvages nothing, and takes the writes from its source again.

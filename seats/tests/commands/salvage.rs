@@ -56,7 +56,7 @@ fn random_writes(count: usize, random: &mut fastrand::Rng) -> Vec<String> {
     let write = |_| {
         let (kind, writes) = random.choice(WRITES).unwrap();
         let words = random.choice(writes).unwrap().split(' ').map(|word| match word {
-            "K" | "L" => format!("{kind}{}", random.u8(..KEYS_OF_A_KIND)),
+            "K" | "L" => format!("{kind}{}{{s}}", random.u8(..KEYS_OF_A_KIND)),
             "V" => random.alphabetic().to_string().repeat(random.choice([1, 700]).unwrap()),
             _ if word.len() > 5 || !word.ends_with('N') => word.into(),
             _ => word.replace('N', &random.u8(..8).to_string()),
@@ -107,7 +107,8 @@ fn every_key_that_the_gap_did_not_write_is_right_and_the_others_are_sound() {
         for change in &gap {
             decode_change(change, |it| _ = hit.insert(it.key().unwrap().to_vec())).unwrap();
         }
-        let keys = WRITES.iter().flat_map(|it| (0..KEYS_OF_A_KIND).map(|n| format!("{}{n}", it.0)));
+        let keys =
+            WRITES.iter().flat_map(|it| (0..KEYS_OF_A_KIND).map(|n| format!("{}{n}{{s}}", it.0)));
         for key in keys {
             let (found, expected) = (look(&mut damaged, &key), look(&mut whole, &key));
             assert!(found == expected || hit.contains(key.as_bytes()), "seed {seed}: {key}");
@@ -130,10 +131,10 @@ fn after_a_gap(before: &[&str], gap: &[&str], later: &[&str]) -> Session {
 
 #[test]
 fn an_order_is_salvaged_though_its_transaction_confirms_an_older_hold() {
-    let sale = ["MULTI", "PERSIST hold", "PERSIST lost", "SET order ada", "EXEC"];
-    after_a_gap(&["SET hold ada PX 60000"], &["SET lost bo PX 60000"], &sale).expect(
-        "MGET hold lost order => [ada nil ada]
-        PTTL hold => -1",
+    let sale = ["MULTI", "PERSIST {s}hold", "PERSIST {s}lost", "SET {s}order ada", "EXEC"];
+    after_a_gap(&["SET {s}hold ada PX 60000"], &["SET {s}lost bo PX 60000"], &sale).expect(
+        "MGET {s}hold {s}lost {s}order => [ada nil ada]
+        PTTL {s}hold => -1",
     );
 }
 

@@ -100,3 +100,22 @@ fn a_copy_that_has_gone_on_salvages_nothing() {
     cluster.run(1_000);
     assert_eq!(sold(&cluster, 0), 0);
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_repair_that_is_cut_short_costs_none_of_the_salvage() {
+    let mut cluster = damaged(SEATS);
+    cluster.cut(0, 1);
+    cluster.appoint(0, 1);
+    for seat in 0..SEATS / 2 {
+        cluster.commit(0, &format!("seat{seat:03}=ada"));
+    }
+    cluster.connect(0, 1);
+    cluster.run_until(|it| it.position(0, 0).seqno > 1);
+    [1, 2].into_iter().for_each(|node| cluster.crash(node));
+    cluster.raise_epoch(0);
+    cluster.edit(0, |entry| entry.copies = [0].into_iter().collect());
+    force(&mut cluster);
+    cluster.settle();
+    assert!(sold(&cluster, 0) >= SEATS / 2, "known bug: what it had read past its gap is gone");
+}
