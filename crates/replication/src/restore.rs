@@ -135,7 +135,8 @@ impl<S: State> StoredCopy<S> {
     }
 
     fn clear_log(&mut self) {
-        (self.log.checkpointed, self.salvaged) = (0, None);
+        self.log.checkpointed = 0;
+        self.salvaged = None;
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
     }
