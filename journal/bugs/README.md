@@ -30,7 +30,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Operators' tools
 
-- The backup at a standby keeps every change until that site sells, in spite of drops. [More](new-standbys-backup-grows.md)
 - Running an interrupted `restore` again can take over twenty times as long as a first run. [More](new-second-restore-is-slow.md)
 - An admin command that is under way as the Raft leader stops says that its outcome is unknown. Run it again.
 - A removed node that starts with an empty disk is refused, but does not exit. Stop it. [More](new-removed-node-runs-on.md)

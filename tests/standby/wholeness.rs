@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use braidstream_cluster::{SiteChange, SiteRole};
 use braidstream_local::Process;
-use braidstream_rig::{assert_refused, assert_says, until};
+use braidstream_rig::{Rig, assert_refused, assert_says, until};
 use braidstream_seats::table::standby::{Put, Verdict};
 
 use crate::contents::assert_equal;
@@ -106,23 +106,40 @@ fn a_backup_has_no_moment_at_which_another_site_sold() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_drop_shrinks_the_backup_of_a_standby() {
-    let (source, standby) = start_both(setup(1), setup(1));
-    let _follower = follow(&source, &standby);
-    catch_up(&standby);
-    let backup = Process::spawn(standby.command("backup --follow --to backup")).unwrap();
-    let size = || bytes_in(&standby.path("backup"));
-    until("it has many versions of one key", || {
-        let noise = String::from_iter((0..200_000).map(|_| rand::random_range('!'..='~')));
-        source.ask_until_served(&["SET", "seat", &noise]);
-        size() > 3 << 20
-    });
-    drop(backup);
-    sleep(Duration::from_secs(2));
-    let drop = "backup --to backup --drop-older-than 1s";
-    braidstream_rig::attempt_in(standby.folder.path(), drop).unwrap();
-    assert!(size() < 1 << 20, "known bug: a drop counts from a moment, and a standby adds none");
+fn a_backup_stores_nothing_while_its_site_does_not_sell_and_catches_up_once_it_does() {
+    let (first, second) = start_both(setup(1), setup(1));
+    let _follower = follow(&first, &second);
+    catch_up(&second);
+    let sites = [&first, &second];
+    let _backups = sites.map(|it| Process::spawn(it.command("backup --follow --to backup")));
+    let spans = |site: &Rig| {
+        let list = braidstream_rig::attempt_in(site.folder.path(), "backup --to backup --list");
+        list.unwrap_or_default().matches("can restore").count()
+    };
+    let rewrite_a_seat = |seller: &Rig, standby: &Rig| {
+        let before = bytes_in(&standby.path("backup"));
+        for _ in 0..15 {
+            let noise = String::from_iter((0..200_000).map(|_| rand::random_range('!'..='~')));
+            seller.ask_until_served(&["SET", "seat", &noise]);
+            until("the standby has it", || stale(standby, "GET seat") == noise);
+        }
+        until("the seller's backup has them", || bytes_in(&seller.path("backup")) > 2 << 20);
+        let growth = bytes_in(&standby.path("backup")).saturating_sub(before);
+        assert!(growth < 1 << 20, "the standby's backup grew by {growth} bytes");
+    };
+    until("the source's backup has a moment", || spans(&first) > 0);
+    rewrite_a_seat(&first, &second);
+    attempt("switch", &first, &second).unwrap();
+    until("the new seller's backup has a moment", || spans(&second) > 0);
+    rewrite_a_seat(&second, &first);
+
+    second.ask_until_served(&["SET", "seat", "ada"]);
+    let before = spans(&first);
+    attempt("switch", &second, &first).unwrap();
+    until("a new span begins", || spans(&first) > before);
+    let restored = setup(1).start();
+    restored.run(&format!("restore --from {}", first.path("backup").display()));
+    assert_eq!(restored.say("GET seat"), "ada");
 }
 
 /// A file that vanishes meanwhile counts as empty.

@@ -9,12 +9,12 @@ use anyhow::{Result, anyhow, bail};
 use braidstream_admin::Admin;
 use braidstream_net::Transport;
 use braidstream_seats::table::is_unvouched;
-use braidstream_tail::{Batch, Consumer, ForeignPosition, LineageId, Raw};
+use braidstream_tail::{Batch, Consumer, ForeignPosition, LineageId, Position, Raw};
 use crossbeam_channel::{Receiver, Sender};
 use indicatif::{HumanBytes, ProgressBar};
 
 use crate::catalog::{Catalog, HEAD, Head};
-use crate::goal::{Goal, Surveyor};
+use crate::goal::{Goal, NotSelling, Surveyor, ensure_selling};
 use crate::segment::{Builder, changes};
 use crate::timeline::{Point, Timeline};
 use crate::turns::Sighting;
@@ -96,8 +96,8 @@ struct Attempt {
 
 impl Capture<'_> {
     pub fn run(self) -> Result<Captured> {
-        let Self { place, admin, transport, follows, .. } = self;
-        let mut surveyor = Surveyor::new(admin.clone())?;
+        let Self { place, follows, .. } = self;
+        let mut surveyor = Surveyor::new(self.admin.clone())?;
         let open = |file: Vec<u8>| {
             let mut head = envelope::open_json::<Head>(HEAD, &file)?;
             head.adopt_lineage(self.lineage, surveyor.status());
@@ -116,8 +116,7 @@ impl Capture<'_> {
             inspect()?;
         }
         let position = head.as_ref().map(|head| head.position.clone());
-        let consumer = Consumer::start(admin, transport, position);
-        let consumer = consumer.map_err(explain)?;
+        let consumer = self.consume_once_it_sells(position)?;
         let head = head.unwrap_or_else(|| Head {
             id: rand::random(),
             partitions: consumer.position().partitions(),
@@ -159,7 +158,16 @@ impl Capture<'_> {
                 advanced_at: now,
                 trouble: String::new(),
             };
-            let is_finished = run.go_on(follows, self.patience, self.is_stopping, self.progress)?;
+            let is_finished = loop {
+                let outcome = run.go_on(follows, self.patience, self.is_stopping, self.progress);
+                if !outcome.as_ref().is_err_and(|error| error.is::<NotSelling>()) {
+                    break outcome?;
+                }
+                run.commit()?;
+                drop(run.consumer);
+                run.consumer = self.consume_once_it_sells(Some(run.head.position.clone()))?;
+                (run.catch_up_bytes, run.advanced_at) = (0, Instant::now());
+            };
             run.commit()?;
             let (stored_bytes, received_bytes) = (run.uploader.finish()?, run.received_bytes);
             run.inspection.map_or(Ok(()), join)?;
@@ -172,6 +180,23 @@ impl Capture<'_> {
                 ),
             }
         })
+    }
+
+    /// A follower waits for as long as it takes, through outages too.
+    fn consume_once_it_sells(&self, position: Option<Position>) -> Result<Consumer> {
+        let mut due = Instant::now() + self.patience;
+        let sells = || ensure_selling(&self.admin.status_of_the_living(false)?);
+        while let Err(error) = sells() {
+            let is_due = due < Instant::now();
+            if self.is_stopping.load(Relaxed) || (is_due && !self.follows) {
+                return Err(error);
+            } else if is_due {
+                tracing::warn!("the backup is adding no moments ({error:#})");
+                due = Instant::now() + self.patience;
+            }
+            std::thread::sleep(INTERVAL);
+        }
+        Consumer::start(self.admin.clone(), self.transport.clone(), position).map_err(explain)
     }
 }
 
@@ -298,6 +323,7 @@ impl Run<'_, '_> {
         });
         let reached = match reached {
             Ok(reached) => reached,
+            Err(error) if error.is::<NotSelling>() => return Err(error),
             Err(error) => {
                 self.trouble = format!(" ({error:#})");
                 self.next_attempt_at = Instant::now() + RETRY_DELAY;

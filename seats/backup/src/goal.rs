@@ -48,6 +48,16 @@ impl Goal {
     }
 }
 
+/// Such a site's changes belong to no moment, so no drop could ever remove them from a backup.
+#[derive(Debug, thiserror::Error)]
+#[error("this cluster {0}, so it lacks the latest sales; back up the site that sells")]
+pub struct NotSelling(String);
+
+pub fn ensure_selling(status: &ClusterStatus) -> Result<()> {
+    let closure = status.map.site().closure();
+    closure.map_or(Ok(()), |closure| Err(NotSelling(closure.to_string()).into()))
+}
+
 pub struct Surveyor {
     admin: Admin,
     /// The last answer, which says who is up.
@@ -79,11 +89,7 @@ impl Surveyor {
             self.status = self.admin.status_of_the_living(true)?;
             let ClusterStatus { nodes, map, .. } = &self.status;
             ensure!(map.is_bootstrapped(), "the cluster has not been founded");
-            if let Some(closure) = map.site().closure() {
-                bail!(
-                    "this cluster {closure}, so it lacks the latest sales; back up the site that sells"
-                );
-            }
+            ensure_selling(&self.status)?;
             let is_same_time = self.status.clock_lag_ms() == clock_lag
                 && time.as_ref().ok().is_none_or(|it| it.is_in_the_turn_of(&self.status));
             ensure!(is_same_time, "the cluster's time has just been moved");
