@@ -41,6 +41,17 @@ The commit "Simulate two sites under a careless operator" has it with the rules 
 | Each adds 2, so that they tie | **Wrong guess.** It failed 5 of 20,000 seeds: a promotion that died after its fence left the other site a step ahead. |
 | **Chosen:** a blind promotion goes to the next multiple of 100, and all else adds 1 or 2 | A map then has a multiple only if that promotion took place. Gateways hold through a tie, even if one site is dead by then. |
 
+## How long a promotion is blind
+
+A blind `promote` at a site that already sells blindly must change nothing: each run would otherwise add 100, and outrank a later promotion of the peer. But the site then stayed at its multiple for good, and [lost to an earlier promotion](bugs/new-last-promotion-is-outranked.md).
+
+| Option | Why not |
+|---|---|
+| The site adds 1 before its peer takes its generation | If the command dies in between, the site's next promotion goes to 200, and the peer's to 100. |
+| It adds 1 afterwards | If the command dies in between, the bug is back. No order of two maps' changes closes both gaps. |
+| Any two blind generations tie | The second takeover of a pair would always need an operator's choice, and gateways would wait. |
+| **Chosen:** it adds 1 afterwards, and until then nothing outranks it | The gap then gives a tie. The step is conditional on a revision from before the peer was asked, so a promotion in between fails it. |
+
 ## Other wrong guesses
 
 | We had thought | But |
@@ -53,5 +64,5 @@ The commit "Simulate two sites under a careless operator" has it with the rules 
 
 ## What is left
 
-- A blind `promote` at a site that already sells by a blind promotion changes nothing, so that the command can be run again.
+- With three sites, a new standby ends its source's blindness too. If that source was recovered from an old map, a third site that was promoted before it can then outrank it.
 - The simulator has two sites. Three are tested only on real nodes.

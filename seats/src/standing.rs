@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use braidstream_cluster::{Lineage, LineageId, Site};
 
 /// A promotion that cannot fence the other site goes to the next multiple of this generation. So it
-/// outranks whatever was under way there, and ties with one that the other site has made alike.
+/// outranks whatever was under way there. The site moves on from it once its peer has given way.
 pub const BLIND_STEP: u64 = 100;
 
-/// Whether a promotion that could not reach the other site has led to this generation.
-pub fn is_blind(generation: u64) -> bool {
+/// Whether a promotion that could not reach the other site has led to this generation, and that site
+/// may not know of it yet.
+fn is_blind(generation: u64) -> bool {
     generation > 0 && generation.is_multiple_of(BLIND_STEP)
 }
 
@@ -57,7 +58,7 @@ impl Standing {
         self.is_paired_with(other)
             && self.is_selling
             && self.rank() > other.rank()
-            && !other.may_have_forgotten(self)
+            && !other.sells_blindly()
     }
 
     /// Whether each was promoted out of the other's reach. Nothing says which was last.
@@ -65,17 +66,16 @@ impl Standing {
         self.is_paired_with(other)
             && (self.is_selling && other.is_selling)
             && match self.generation.cmp(&other.generation) {
-                Ordering::Less => self.may_have_forgotten(other),
+                Ordering::Less => self.sells_blindly(),
                 Ordering::Equal => true,
-                Ordering::Greater => other.may_have_forgotten(self),
+                Ordering::Greater => other.sells_blindly(),
             }
     }
 
-    /// Whether it may have been promoted after `other`, whatever their generations: a recovery can
-    /// take a map back, and the two have not met since its last.
-    fn may_have_forgotten(&self, other: &Self) -> bool {
-        let has_met = self.replaces.is_empty() || other.peers.contains(&self.lineage);
-        self.is_selling && is_blind(self.generation) && !has_met
+    /// Such a site may have been promoted after any other, whatever their generations: a recovery can
+    /// take a map back, and a second promotion changes nothing.
+    pub fn sells_blindly(&self) -> bool {
+        self.is_selling && is_blind(self.generation)
     }
 
     /// Whether `other` is a second standby of the site that this one has taken the sales from.

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use braidstream_local::Process;
 use braidstream_rig::{
-    assert_refused, assert_says, attempt_in, eventually, outcome, stdout_of, until,
+    Rig, assert_refused, assert_says, attempt_in, eventually, outcome, stdout_of, until,
 };
+use braidstream_seats::standing::Standing;
 use serde_json::Value;
 
 use crate::contents::{assert_equal, contents};
@@ -311,4 +312,35 @@ fn a_recovered_site_that_was_promoted_last_is_not_outranked() {
     first.disconnect();
     assert_says(&first.say("SET seat bob NX"), "has been replaced by");
     assert_eq!(second.wire(2).call("GET seat"), "ada");
+}
+
+#[test]
+fn a_second_blind_promotion_of_a_site_is_not_outranked_by_an_earlier_one() {
+    let (mut first, mut second) = start_both(setup(1), setup(1));
+    let take_over = |lost: &mut Rig, heir: &Rig| {
+        lost.cluster.kill(0).unwrap();
+        assert_says(&heir.attempt(PROMOTE).unwrap(), "not fenced");
+    };
+    let follower = follow(&first, &second);
+    catch_up(&second);
+    drop(follower);
+    take_over(&mut first, &second);
+    first.start_all();
+    let follower = follow(&second, &first);
+    catch_up(&first);
+    drop(follower);
+
+    // One promotion that missed the other site outranks it, though that had one of its own before.
+    take_over(&mut second, &first);
+    second.start_all();
+    let [old, new] = [&second, &first].map(|it| it.cluster.admin().site().unwrap());
+    let [old, new] = [old, new].map(|it| Standing::of(&it.lineage, &it.site));
+    assert!(new.outranks(&old));
+
+    take_over(&mut first, &second);
+    second.disconnect();
+    until("it sells", || second.try_say("SET seat ada").is_some_and(|it| it == "OK"));
+    first.start_all();
+    assert_refused(attempt("lost", &first, &second), "run `standby promote` at the one to keep");
+    assert_eq!(second.say("GET seat"), "ada");
 }

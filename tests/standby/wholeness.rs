@@ -130,6 +130,7 @@ fn a_backup_stores_nothing_while_its_site_does_not_sell_and_catches_up_once_it_d
     until("the source's backup has a moment", || spans(&first) > 0);
     rewrite_a_seat(&first, &second);
     attempt("switch", &first, &second).unwrap();
+    let _follower = follow(&second, &first);
     until("the new seller's backup has a moment", || spans(&second) > 0);
     rewrite_a_seat(&second, &first);
 

@@ -21,7 +21,28 @@ impl Roles<'_> {
              at the one to keep"
         );
         let standby = fence(self.standby, standby, &source)?;
-        Ok((fence(self.source, source, &standby)?, standby))
+        let source = fence(self.source, source, &standby)?;
+        let standby = self.reversed().end_blindness(standby, &source)?;
+        Ok((self.end_blindness(source, &standby)?, standby))
+    }
+
+    /// Records at a source that was promoted blindly that its peer has given way. Any later promotion
+    /// of that peer then outranks it, until it is promoted again itself. Returns the source's view.
+    pub(super) fn end_blindness(self, source: SiteView, standby: &SiteView) -> Result<SiteView> {
+        let has_given_way = |own: &SiteView, peer: &SiteView| {
+            standing(own).sells_blindly()
+                && outranks(own, peer)
+                && !peer.site.is_selling()
+                && peer.site.generation == own.site.generation
+        };
+        if !has_given_way(&source, standby) {
+            return Ok(source);
+        }
+        // Each promotion raises the revision, so this fails unless the peer was asked after the last.
+        self.source.update_since(Some(&source), |change, own| {
+            change.site.generation += 1;
+            Ok(has_given_way(own, &self.standby.confirm()?))
+        })
     }
 
     /// For `standby lost`. Returns the views of the new source, and of the old one at `--node`.

@@ -77,7 +77,7 @@ if site.peer.as_ref().is_some_and(|it| it.lineage != source.lineage.id) {
         Ok(if is_behind(&standby) {
             Progress::WentBack
         } else if follows(&standby) {
-            Progress::Follows(source?.into())
+            Progress::Follows(self.end_blindness(source?, &standby)?.into())
         } else {
             Progress::TookOver
         })

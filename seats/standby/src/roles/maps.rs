@@ -73,7 +73,7 @@ impl dyn Control + '_ {
     }
 
     /// It waits for nodes that have yet to learn of `known`.
-    fn update_since(
+    pub(super) fn update_since(
         &self,
         known: Option<&SiteView>,
         mut edit: impl FnMut(&mut SiteChange, &SiteView) -> Result<bool>,

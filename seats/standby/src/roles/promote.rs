@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use braidstream_admin::SiteView;
 use braidstream_cluster::{Site, SiteRole};
-use braidstream_seats::standing::{BLIND_STEP, is_blind};
+use braidstream_seats::standing::BLIND_STEP;
 
 use super::fence::give_way;
 use super::maps::Overtaken;
@@ -44,8 +44,7 @@ pub fn promote<C: Control>(
     let third =
         third.map(|it| anyhow!("it has given way to {}, which may be selling", it.peer_name()));
     // A site that sells may have been replaced unawares, or have been recovered from before that.
-    let is_ahead =
-        rival.as_ref().map_or(is_blind(view.site.generation), |it| outranks(&view, &it.1));
+    let is_ahead = rival.as_ref().map_or(own.sells_blindly(), |it| outranks(&view, &it.1));
     if !view.site.is_selling() || !is_ahead {
         let mut fenced = None;
         if let Some((old, found)) = rival {

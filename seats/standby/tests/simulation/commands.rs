@@ -134,6 +134,9 @@ impl Line {
         if result.is_ok() {
             let is_true = world.clusters[seller].sells() || !world.runs[self.run].is_undisturbed;
             world.check(is_true, "a command succeeds, and its site does not sell");
+            if verb == Verb::Promote {
+                world.note_repeated_promotion(self.run, seller);
+            }
             let cancelled = world.runs.iter_mut().zip(begun).filter(|_| verb == Verb::Cancel);
             cancelled.for_each(|(run, has_begun)| run.is_cancelled |= has_begun);
         }

@@ -227,6 +227,15 @@ impl World {
         }
     }
 
+    /// A promotion that finds its site selling is the operator's word too.
+    pub fn note_repeated_promotion(&mut self, run: usize, site: usize) {
+        let (Run { started_at, has_opened, .. }, now) = (&self.runs[run], self.story.len());
+        let cluster = &mut self.clusters[site];
+        if !has_opened && cluster.site().is_selling() && cluster.opened_at < *started_at {
+            (cluster.opened_at, cluster.promoted_at) = (now, Some(*started_at));
+        }
+    }
+
     fn check_stop(&mut self, run: usize, site: usize, role: SiteRole) {
         let Run { verb, is_cancelled, .. } = self.runs[run];
         let is_late = is_cancelled && role == SiteRole::Leaving;
