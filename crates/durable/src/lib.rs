@@ -19,16 +19,34 @@ pub fn open_private(options: &mut OpenOptions, path: &Path) -> io::Result<File> 
     Ok(file)
 }
 
-/// Puts a new private file at `path`, atomically and durably, once `fill` has written it.
+/// Puts a new private file at `path`, atomically and durably, once `fill` has written it. The caller
+/// must be its only writer.
 pub fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<File> {
     let draft = path.with_added_extension("new");
     // One may be left from a process that was killed. If it stays, the next line fails.
     _ = fs::remove_file(&draft);
-    let mut file = open_private(File::options().write(true).create_new(true), &draft)?;
+    replace_by(&draft, path, fill)
+}
+
+/// A [`replace`] for a file that others may be replacing too. A killed process leaves its draft.
+pub fn replace_shared(
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<File> {
+    let draft = path.with_added_extension(format!("{:08x}.new", rand::random::<u32>()));
+    replace_by(&draft, path, fill)
+}
+
+fn replace_by(
+    draft: &Path,
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<File> {
+    let mut file = open_private(File::options().write(true).create_new(true), draft)?;
     fill(&mut file)
         .and_then(|()| file.sync_all())
-        .and_then(|()| fs::rename(&draft, path))
-        .inspect_err(|_| _ = fs::remove_file(&draft))?;
+        .and_then(|()| fs::rename(draft, path))
+        .inspect_err(|_| _ = fs::remove_file(draft))?;
     sync_parent(path).map(|()| file)
 }
 
@@ -111,6 +129,30 @@ mod tests {
         let fill = |file: &mut File| file.write_all(b"ne").and(Err(ErrorKind::StorageFull.into()));
         assert!(replace(&path, fill).is_err());
         assert_eq!(fs::read(&path).unwrap(), b"old");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_shared_file_gets_no_half_draft_of_a_rival() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, step) = (&folder.path().join("list"), &std::sync::Barrier::new(2));
+        let (outcome, found) = std::thread::scope(|scope| {
+            let rival = |file: &mut File| {
+                file.write_all(b"ha")?;
+                (0..2).for_each(|_| _ = step.wait());
+                Err(ErrorKind::Interrupted.into())
+            };
+            let outcome = replace_shared(path, |file| {
+                scope.spawn(move || replace_shared(path, rival));
+                step.wait();
+                file.write_all(b"whole")
+            });
+            let found = fs::read(path);
+            step.wait();
+            (outcome, found)
+        });
+        outcome.unwrap();
+        assert_eq!(found.unwrap(), b"whole");
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 

@@ -78,7 +78,7 @@ impl Pair {
     pub(crate) fn save_lost_writes(&self, new: &SiteView, path: Option<&Path>) -> Result<()> {
         let name = format!("lost-writes-{}-{}.jsonl", new.lineage.id, new.site.generation);
         let (path, mut listed) = (path.map_or(PathBuf::from(name), PathBuf::from), None);
-        let saved = braidstream_durable::replace(&path, |file| {
+        let saved = braidstream_durable::replace_shared(&path, |file| {
             listed = Some(
                 self.list_lost_writes(file).map_err(|it| io::Error::other(format!("{it:#}")))?,
             );

@@ -61,7 +61,12 @@ impl Roles<'_> {
                 );
                 // One that is still leaving after `settle` has handed over every write.
                 if view.site.role == SiteRole::Fenced {
-                    transfer.save_lost_writes(&source)?;
+                    transfer.save_lost_writes(&source).or_else(|error| {
+                        // Another follower may have saved them first.
+                        let is_fenced = self.standby.view()?.site.role == SiteRole::Fenced;
+                        ensure!(is_fenced, Overtaken(self.standby.name()));
+                        Err(error)
+                    })?;
                 }
                 self.become_standby(&view, &source, SiteRole::Copying)?
             }
