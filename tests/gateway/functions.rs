@@ -162,3 +162,19 @@ fn libraries_outlast_an_absence_a_restart_of_all_and_a_restore() {
     restored.run(&format!("restore --from {}", rig.path("backup").display()));
     assert!(is_current(&restored, 0));
 }
+
+#[test]
+fn libraries_that_fill_their_room_with_tabs_can_be_restored() {
+    let (source, target) = (Rig::start(1), Rig::start(1));
+    let (tabs, mut client) = ("\t".repeat(60_000), source.wire(0));
+    for name in (0..16).map(|it| format!("f{it}")) {
+        let code = format!(
+            "#!lua name={name}\n{tabs}redis.register_function('{name}', function() return 7 end)"
+        );
+        assert_eq!(load(&mut client, &[], &code), name);
+    }
+    let place = source.path("backup");
+    source.run(&format!("backup --to {}", place.display()));
+    target.run(&format!("restore --from {}", place.display()));
+    assert_eq!(target.say("FCALL f15 1 seat"), "7");
+}

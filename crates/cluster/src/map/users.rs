@@ -10,6 +10,8 @@ use crate::CommandError;
 
 /// For all users, and again for all libraries. Every node holds them, and so does each Raft snapshot.
 pub const MAX_USERS_BYTES: usize = 1 << 20;
+/// Quotes, tabs and line breaks take two bytes in JSON, and code may be full of them.
+const MAX_ESCAPED_LIBRARIES_BYTES: usize = MAX_USERS_BYTES * 5 / 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
@@ -43,22 +45,29 @@ impl Users {
     pub fn edited(&self, changes: &UserChanges, revision: u64) -> Result<Self, CommandError> {
         let users = self.with(changes, revision);
         // 0.8.0 may have left more, which can still be cut down.
-        let fits = |libraries| {
-            users.escaped_len(libraries) <= MAX_USERS_BYTES.max(self.escaped_len(libraries))
+        let fits = |libraries, room: usize| {
+            users.escaped_len(libraries) <= room.max(self.escaped_len(libraries))
         };
-        (fits(false) && fits(true)).then_some(users).ok_or(CommandError::UsersTooLarge)
+        let fit = fits(false, MAX_USERS_BYTES)
+            && fits(true, MAX_ESCAPED_LIBRARIES_BYTES)
+            && byte_len(users.records(true)) <= MAX_USERS_BYTES;
+        fit.then_some(users).ok_or(CommandError::UsersTooLarge)
     }
 
-    /// About what the libraries, or else the users, take in JSON. One request takes them to a standby.
+    /// Those of the libraries, or else of the users.
+    fn records(&self, libraries: bool) -> impl Iterator<Item = (&String, &Vec<String>)> {
+        let records = self.by_name.iter().map(|(name, record)| (name, &record.rules));
+        records.filter(move |it| it.0.starts_with(Self::LIBRARY_PREFIX) == libraries)
+    }
+
+    /// About what those take in JSON. One request takes them to a standby.
     fn escaped_len(&self, libraries: bool) -> usize {
-        let records = self.by_name.iter();
-        let chosen = records.filter(|it| it.0.starts_with(Self::LIBRARY_PREFIX) == libraries);
         let escaped = |byte| match byte {
             b'"' | b'\\' | b'\t' | b'\n' | b'\r' => 2,
             ..b' ' => 6,
             _ => 1,
         };
-        let words = chosen.flat_map(|(name, record)| record.rules.iter().chain([name]));
+        let words = self.records(libraries).flat_map(|(name, rules)| rules.iter().chain([name]));
         words.map(|word| "\"\",".len() + word.bytes().map(escaped).sum::<usize>()).sum()
     }
 
