@@ -149,6 +149,7 @@ pub fn run(args: Args) -> Result<()> {
 fn promote(accepts_loss: bool, source: &[Address], access: &Access) -> Result<()> {
     let admin = access.target.admin()?;
     let status = admin.status()?;
+    ensure!(status.map.is_bootstrapped(), "this cluster has no map yet; run this again");
     ensure!(status.site.turn > 0 || status.site.peer.is_some(), "this cluster is no standby");
     print(&status.describe_site().unwrap_or("this cluster is already selling".into()))?;
     ensure!(

@@ -12,4 +12,4 @@ After `mend --accept-data-loss` at a standby, the lag stayed at 0.2 s and `promo
 
 **Test.** `a_partition_with_no_place_is_not_read_listed_or_promoted` and `a_follower_notices_that_its_standby_has_gone_back`.
 
-**Cost.** One read of each partition a second. A standby that is mended after its source was lost cannot be promoted. A partition that is mended after the promotion, while it still unpacks, sells what it has.
+**Cost.** One read of each partition a second. A standby that gives up keys after its source was lost cannot be promoted. A partition that is mended after the promotion, while it still unpacks, sells what it has.

@@ -284,8 +284,8 @@ impl braidstream_node::Table for Table {
         Some(Table::as_runs(self))
     }
 
-    fn state_for_mending(&self) -> Option<Vec<u8>> {
-        Table::state_for_mending(self)
+    fn state_for_mending(&self, may_lose_keys: bool) -> Option<Vec<u8>> {
+        Table::state_for_mending(self, may_lose_keys)
     }
 
     fn is_valid_entry(entry: braidstream_log::run::Entry) -> bool {

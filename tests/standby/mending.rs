@@ -1,4 +1,4 @@
-//! What follows from `mend --accept-data-loss`, and who hears of it.
+//! What follows from `mend`, and who hears of it.
 
 use std::fs::{self, File};
 
@@ -8,13 +8,18 @@ use braidstream_rig::{Rig, show, until};
 use braidstream_seats::table::standby::{Put, Request, Verdict, encode};
 
 use crate::late_requests::{ask, orphan_of, put};
-use crate::sites::{exit_of, short_of_memory};
+use crate::sites::{catch_up, exit_of, follow, setup, short_of_memory, start_both};
 use crate::traffic::sell_seats;
 
 /// Restarts the only node, with a bad block wherever its checkpoints have `value`.
 pub fn damage(rig: &mut Rig, value: &str) {
     rig.cluster.kill(0).unwrap();
-    for file in fs::read_dir(rig.cluster.data_dir(0)).unwrap().map(Result::unwrap) {
+    damage_files(rig, 0, value);
+    rig.cluster.start(0).unwrap();
+}
+
+fn damage_files(rig: &Rig, node: u32, value: &str) {
+    for file in fs::read_dir(rig.cluster.data_dir(node)).unwrap().map(Result::unwrap) {
         if file.file_name().to_string_lossy().starts_with("checkpoint") {
             let mut bytes = fs::read(file.path()).unwrap();
             memchr::memmem::find(&bytes, value.as_bytes())
@@ -23,7 +28,6 @@ pub fn damage(rig: &mut Rig, value: &str) {
             fs::write(file.path(), bytes).unwrap();
         }
     }
-    rig.cluster.start(0).unwrap();
 }
 
 /// Gives up the block that a read of `seat` meets.
@@ -129,4 +133,30 @@ fn a_partition_that_is_mended_while_it_unpacks_does_not_sell_half_a_parcel() {
     until("it is ready to be copied again", || !unpack(&standby).starts_with('-'));
     let record = ask(&standby, Request::Step { entries: 1 }, &[]).record;
     assert!(record.is_ready(base.turn + 2) && !record.is_whole(true), "{record:?}");
+}
+
+#[test]
+fn a_standby_that_is_mended_with_no_loss_can_take_over_from_a_lost_source() {
+    let (mut source, mut standby) =
+        start_both(setup(1).partitions(1), short_of_memory(3).partitions(1));
+    let follower = follow(&source, &standby);
+    // Each lies in a block of its own.
+    let sales = ["a", "m", "z"].map(|seat| (seat, format!("<{seat}>").repeat(10_000)));
+    catch_up(&standby);
+    sales.iter().for_each(|(seat, sale)| _ = source.say(&format!("SET {seat} {sale}")));
+    sell_seats(&source, "sold", 15_000);
+    catch_up(&standby);
+    drop(follower);
+    source.cluster.kill_all().unwrap();
+
+    standby.cluster.kill_all().unwrap();
+    (0..).zip(&sales).for_each(|(node, (_, sale))| damage_files(&standby, node, &sale[..99]));
+    standby.cluster.start_stopped().unwrap();
+    until("it is mended", || {
+        standby.attempt("mend").is_ok_and(|it| it.contains("nothing was lost"))
+    });
+    until("it takes over", || standby.attempt("standby promote --accept-data-loss").is_ok());
+    for (seat, sale) in &sales {
+        assert!(show(&standby.ask_until_served(&["GET", seat])) == *sale, "{seat} has changed");
+    }
 }

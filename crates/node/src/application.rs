@@ -140,8 +140,8 @@ pub trait Table: Sized + Send + 'static {
         None
     }
 
-    /// The part of its [state](Stack::read_state) that still holds if some keys are lost (rule D5).
-    fn state_for_mending(&self) -> Option<Vec<u8>> {
+    /// The part of its [state](Stack::read_state) that still holds once it is mended (rule D5).
+    fn state_for_mending(&self, _may_lose_keys: bool) -> Option<Vec<u8>> {
         None
     }
 

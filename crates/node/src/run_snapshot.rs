@@ -61,9 +61,10 @@ impl RunPolicy {
 impl Mend {
     pub fn snapshot(self, table: &impl Table, is_tainted: bool) -> Option<Box<dyn TableSnapshot>> {
         let (stack, whole) = table.as_runs()?;
+        let may_lose_keys = self.excerpt.as_ref().is_none_or(|it| it.accepts_loss);
         let mut outgoing =
             whole.mended((&stack, self.holes), self.excerpt, self.seqno, !is_tainted)?;
-        if let Some(state) = table.state_for_mending() {
+        if let Some(state) = table.state_for_mending(may_lose_keys) {
             outgoing = outgoing.with_state(state);
         }
         Some(Box::new(RunSnapshot { outgoing, chunk_bytes: self.policy.chunk_bytes }))

@@ -199,10 +199,11 @@ impl Table {
         log(record, txn)
     }
 
-    /// A standby that is mended is copied again. A site that sells must finish its parcel instead.
-    pub(crate) fn state_for_mending(&self) -> Option<Vec<u8>> {
+    /// A standby that loses keys is copied again. A site that sells must finish its parcel instead.
+    pub(crate) fn state_for_mending(&self, may_lose_keys: bool) -> Option<Vec<u8>> {
         let is_selling = self.turn().is_multiple_of(2);
-        (is_selling && self.metadata.site.is_torn()).then(|| self.metadata.encode_site())
+        let holds = !may_lose_keys || (is_selling && self.metadata.site.is_torn());
+        holds.then(|| self.metadata.encode_site())
     }
 
     /// After the state was lost. A parcel with no record may be half applied. It waits for the disk.
