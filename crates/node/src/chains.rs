@@ -168,7 +168,8 @@ impl Breaks {
         let chain = request.chain.filter(|_| !self.latest.is_empty())?;
         let known = self.latest.get(&(request.ticket.client(), request.partition))?;
         match chain.compare_numbers(known.chain) {
-            Ordering::Less => return Some(known.first.1),
+            Ordering::Less if known.first.1.covers(request) => return Some(known.first.1),
+            Ordering::Less => return Some(Refusal::Unavailable),
             Ordering::Equal => {}
             Ordering::Greater => return None,
         }
@@ -285,6 +286,15 @@ mod tests {
         let next = request(&chains, 0, 4);
         assert_eq!([19, 20].map(|at| chains.refusal_at(next, at)), [Some(MOVED), None]);
         assert_eq!(breaks.refusal_of(next), None);
+    }
+
+    #[test]
+    fn a_read_of_an_older_chain_does_not_get_a_full_nodes_refusal() {
+        let (mut chains, mut breaks) = (Chains::new(1), Breaks::default());
+        let slow = Request { may_write: false, ..request(&chains, 0, 1) };
+        chains.note_refusal(request(&chains, 0, 0), MOVED);
+        breaks.note_refusal(request(&chains, 0, 2), Refusal::Full, 0);
+        assert_eq!(breaks.refusal_of(slow), Some(Refusal::Unavailable));
     }
 
     #[test]
