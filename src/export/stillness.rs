@@ -41,6 +41,11 @@ impl Reading {
     /// have been one only if a partition has had an election.
     pub fn ensure_same_as(&self, before: &Self) -> Result<()> {
         ensure!(self.counts == before.counts, "a node was sent writes meanwhile, or has restarted");
+        let history = |map: &Map| (map.site().turn, map.site().losses, map.last_forced());
+        ensure!(
+            history(&self.map) == history(&before.map),
+            "another site may have sold meanwhile, or this one has given up keys"
+        );
         let has_counted_all = self.map.removed() == before.map.removed()
             && self.map.members().all(|it| self.counts.contains_key(&it.info.id));
         ensure!(

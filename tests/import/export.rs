@@ -2,6 +2,7 @@
 
 use std::thread::JoinHandle;
 
+use braidstream_cluster::{SiteChange, SiteRole};
 use braidstream_config::ByteSize;
 use braidstream_rig::{Outcome, Rig, Setup, Twice, assert_refused, outcome, resend, show, until};
 use rand::prelude::*;
@@ -173,6 +174,25 @@ fn an_export_to_valkey_fails_if_a_node_has_come_and_gone() {
     lose_2(&mut rig);
     line.mend();
     assert_refused(export.join().unwrap(), "a node that is away may have taken writes");
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn an_export_to_valkey_fails_if_its_site_has_stopped_selling_meanwhile() {
+    let (rig, line) = behind_a_line();
+    until("it knows of sites", || rig.status().map.knows_sites());
+    rig.say("set seat free");
+    let valkey = Valkey::single(&[]);
+    let export = stalled_export(&rig, &line, &valkey);
+    let mut site = rig.status().site;
+    for role in [SiteRole::Leaving, SiteRole::Selling] {
+        site.set_role(role);
+        site.revision += 1;
+        rig.cluster.admin().change_site(SiteChange { site: site.clone(), users: None }).unwrap();
+    }
+    until("it sells again", || rig.try_say("get seat").is_some_and(|it| it == "free"));
+    line.mend();
+    assert_refused(export.join().unwrap(), "another site may have sold meanwhile");
 }
 
 /// Run it with `VALKEY_SERVER` set to each release, since they differ on the streams.
