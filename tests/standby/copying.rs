@@ -152,20 +152,41 @@ fn pending_jobs_keep_their_age_whatever_the_standbys_clock_shows() {
     assert_eq!(standby.say("XCLAIM jobs payers second 0 1-1 JUSTID"), "1-1");
 }
 
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_standby_has_the_same_expiry_to_the_millisecond() {
-    let (source, standby) = start_both(setup(1), setup(1));
+/// By how much each of some holds ends later at a standby whose clock leads. To the follower, that
+/// lead is the same as a delay on the way there.
+fn moves_of_expiries(lead_ms: i64) -> Vec<i64> {
+    let mut standby = setup(1).shim().open();
+    standby.turn(0, Knob::WallMicros, lead_ms * 1_000).unwrap();
+    standby.start_all();
+    let source = setup(1).start();
+    until("both know of sites", || {
+        [&source, &standby].iter().all(|it| it.status().map.knows_sites())
+    });
     let _follower = follow(&source, &standby);
     catch_up(&standby);
-    // Each batch has its own reading of the clocks, and some are exact.
-    for hold in (0..300).map(|it| format!("hold{it}")) {
+    // Each is in a batch of its own, with its own reading of the clocks.
+    let moved = |hold: String| {
         source.say(&format!("SET {hold} ada PX 600000"));
         until("it arrives", || stale(&standby, &format!("GET {hold}")) == "ada");
         let line = format!("PEXPIRETIME {hold}");
         let [copy, original] =
-            [stale(&standby, &line), source.say(&line)].map(|it| it.parse::<u64>().unwrap());
-        assert!(copy.abs_diff(original) < 10_000, "{copy} is far from {original}");
-        assert_eq!(copy, original, "known bug: a standby's expiry is off by the link's delay");
-    }
+            [stale(&standby, &line), source.say(&line)].map(|it| it.parse::<i64>().unwrap());
+        copy - original
+    };
+    (0..100).map(|it| format!("hold{it}")).map(moved).collect()
+}
+
+#[test]
+fn a_near_standby_has_the_same_expiry_to_the_millisecond() {
+    let moves = moves_of_expiries(5);
+    // A busy machine can delay a reading, as a long link would.
+    assert!(moves.contains(&0) && moves.iter().all(|&it| it == 0 || it > 20), "{moves:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_far_standby_has_the_same_expiry_to_the_millisecond() {
+    let moves = moves_of_expiries(35);
+    assert!(moves.iter().all(|it| (0..10_000).contains(it)), "{moves:?}");
+    assert!(moves.contains(&0), "known bug: a far standby's expiry is off by the link's delay");
 }

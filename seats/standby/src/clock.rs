@@ -17,12 +17,17 @@ const ATTEMPTS: usize = 3;
 const LABELS_INTERVAL: Duration = Duration::from_secs(5);
 /// How far a cluster's time may be from that of most of its clocks.
 const TOLERANCE_MS: i64 = 60;
+/// A deadline keeps its Unix time if that moves its hold's end by no more than this. It comes out of
+/// the 100 ms by which any hold may be off.
+const MAX_ROUNDING_MS: u64 = 20;
 
 pub struct Clocks<'a> {
     source: Clock<'a>,
     standby: Clock<'a>,
     quickest: Duration,
     labels: i64,
+    /// The difference that keeps a deadline's Unix time. Each comparison shows whether it is safe.
+    same_unix_time: i64,
     labels_due: Instant,
 }
 
@@ -45,12 +50,13 @@ impl<'a> Clocks<'a> {
             standby: clock(standby),
             quickest: Duration::MAX,
             labels: 0,
+            same_unix_time: 0,
             labels_due: Instant::now(),
         }
     }
 
-    /// The standby is asked last, so the difference errs only towards longer holds. The source's time
-    /// can go back, so it holds only for the changes that have arrived before this call.
+    /// The standby is asked last, so the measured difference errs only towards longer holds. The
+    /// source's time can go back, so it holds only for the changes that have arrived before this call.
     pub fn compare(&mut self) -> Result<Conversion> {
         let mut least = i64::MAX;
         for _ in 0..ATTEMPTS {
@@ -69,8 +75,12 @@ impl<'a> Clocks<'a> {
             self.labels_due = Instant::now() + LABELS_INTERVAL;
             // Neither tells the time while its wall clocks disagree, and that must not stop the copying.
             self.labels = self.compare_wall_clocks().unwrap_or(self.labels);
+            let lags = self.source.lag().and_then(|lag| Ok(lag - self.standby.lag()?));
+            self.same_unix_time = lags.unwrap_or(self.same_unix_time);
         }
-        Ok(Conversion { deadlines: least, labels: self.labels })
+        let is_near = least.abs_diff(self.same_unix_time) <= MAX_ROUNDING_MS;
+        let deadlines = if is_near { self.same_unix_time } else { least };
+        Ok(Conversion { deadlines, labels: self.labels })
     }
 
     /// Only the part of the difference that is beyond doubt, so that clocks which agree move no label.
@@ -98,6 +108,11 @@ impl Clock<'_> {
 
     fn read_once(&mut self, request: Request) -> Result<i64> {
         self.ask(&[b"BULKFOLLOW", b"-", &encode(&request)], OwnedReply::as_integer)
+    }
+
+    /// Unix time minus cluster time.
+    fn lag(&self) -> Result<i64> {
+        Ok(self.admin.status_of_the_living(false)?.clock_lag_ms())
     }
 
     fn unix_time(&mut self) -> Result<i64> {
