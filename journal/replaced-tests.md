@@ -486,3 +486,11 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 | The test of `Salvage` | It demanded that the last change before a second gap be dropped, though that may have been acknowledged. | It demands that it be kept. |
 | `only_a_forced_election_that_goes_on_from_the_gap…`, and the expected failure of a move | They called the table's steps, which are gone. | `scenarios/salvage.rs`, and a test on three real nodes |
 | `two_bad_sectors_of_a_layer_without_a_run_do_not_cost_its_copy`, an expected failure | It asked that any entry be replayed. | `…cost_only_their_own_entries` demands that exactly the sound ones be salvaged. |
+
+## The standby's simulator, after blind promotions
+
+| Change | Why |
+|---|---|
+| A `promote` that finds its site selling counts as the operator's last word. | Stricter. It had hidden [a double sale](bugs/new-last-promotion-is-outranked.md). |
+| The new step that ends a site's blindness does not count as opening that site. | It opens nothing. As an opening it made the checks forget a recovery just before it (seed 19815). |
+| The operator knows the advice about a third site, and promotes. | Seed 11313 failed since the operator could not read that error. The advice must still lead to one seller. |

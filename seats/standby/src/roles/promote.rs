@@ -49,10 +49,12 @@ pub fn promote<C: Control>(
         let mut fenced = None;
         if let Some((old, found)) = rival {
             // Should this command end early, neither site is then a blind step ahead of the other.
-            view = cluster.advance(&view, |change, _| {
-                change.site.generation = change.site.generation.max(found.site.generation);
-                Ok(())
-            })?;
+            if !own.sells_blindly() {
+                view = cluster.advance(&view, |change, _| {
+                    change.site.generation = change.site.generation.max(found.site.generation);
+                    Ok(())
+                })?;
+            }
             fenced = fence_first(old, &found, &view)?;
         }
         let generation = fenced.unwrap_or((view.site.generation + 1).next_multiple_of(BLIND_STEP));
@@ -83,7 +85,7 @@ pub fn promote<C: Control>(
 /// which also fails any step that is about to open it. `None` if it has stopped answering.
 fn fence_first(old: &dyn Control, found: &SiteView, new: &SiteView) -> Result<Option<u64>> {
     // A switchover that is under way adds 1.
-    let generation = new.site.generation + 2;
+    let generation = new.site.generation.max(found.site.generation) + 2;
     let fenced = old.advance(found, |change, _| {
         give_way(&mut change.site, new, generation);
         Ok(())

@@ -180,6 +180,7 @@ fn advice_in(error: &str, verb: Verb, source: usize) -> Option<(Verb, usize)> {
         ("`standby promote` at --source", (Verb::Promote, 1 - source)),
         ("`standby promote` at the other site", (Verb::Promote, 1 - source)),
         ("`standby promote`", (Verb::Promote, source)),
+        ("before any `promote`", (Verb::Promote, source)),
         ("the right way round", (verb, 1 - source)),
     ];
     let named = steps.into_iter().filter_map(|(words, step)| Some((error.find(words)?, step)));

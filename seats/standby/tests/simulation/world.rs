@@ -7,6 +7,7 @@ use braidstream_admin::SiteView;
 use braidstream_cluster::{
     CLUSTER_VERSION, Command, Lineage, LineageId, Map, NodeInfo, Site, SiteChange, SiteRole,
 };
+use braidstream_seats::standing::Standing;
 use braidstream_seats::table::standby::Record;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -194,7 +195,10 @@ impl World {
             "#{run} makes {} {role:?}: turn {turn}, generation {generation}{named}",
             NAMES[site]
         ));
-        let is_raised = verb == Verb::Promote && new.generation > old.generation;
+        // A site adds 1 once its peer has given way, and a promotion adds more.
+        let ends_blindness = Standing::of(self.clusters[site].lineage(), &old).sells_blindly()
+            && new.generation == old.generation + 1;
+        let is_raised = verb == Verb::Promote && new.generation > old.generation && !ends_blindness;
         let opens = new.is_selling() && (!old.is_selling() || is_raised);
         if opens && !self.runs[run].is_undisturbed {
             self.runs[run].has_reached[1 - site] = false;
