@@ -15,7 +15,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
 - A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
 - A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
-- A switchover to a standby can move a key's `PEXPIRETIME` by the link's delay: 1 to 4 ms in the tests. [More](../promise-check.md#the-repeat)
+- A switchover moves a key's `PEXPIRETIME` by the link's delay, if that is over 20 ms. [More](k07-080-switchover-moves-expiries.md)
 
 ### Full and hung disks
 
@@ -33,7 +33,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - Running an interrupted `restore` again can take over twenty times as long as a first run. [More](new-second-restore-is-slow.md)
 - An admin command that is under way as the Raft leader stops says that its outcome is unknown. Run it again.
 - A removed node that starts with an empty disk is refused, but does not exit. Stop it. [More](new-removed-node-runs-on.md)
-- If a node of either site falls silent during the pause of `standby switch`, neither site sells for up to 13 s. [More](../checks-of-0.8.0.md#upgrades-and-the-newest-features)
 - `promtool check metrics` 2.42 rejects the metric of type `info`. Prometheus itself takes it.
 - For a node whose process has reached its ceiling, `status` names the `memory_limit`, though its data is below that. [More](new-idle-node-stays-full.md)
 

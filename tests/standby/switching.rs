@@ -4,6 +4,7 @@ use std::time::Duration;
 use braidstream_cluster::SiteRole;
 use braidstream_local::Process;
 use braidstream_rig::{Rig, assert_refused, assert_says, until};
+use braidstream_seats::bulk::connect;
 
 use crate::contents::assert_equal;
 use crate::sites::{attempt, catch_up, command, exit_of, follow, setup, start_both};
@@ -161,4 +162,16 @@ fn a_command_that_waits_for_the_standby_ends_once_that_has_taken_over() {
     late.signal(rustix::process::Signal::CONT).unwrap();
     exit_of(&mut late);
     assert!(!standby.read("late").contains("still behind"));
+}
+
+#[test]
+fn a_step_waits_no_longer_for_a_silent_node_than_its_cluster_does() {
+    let mut rig = setup(3).start();
+    let admin = rig.cluster.admin().giving_up_on_the_dead();
+    let address = admin.status().unwrap().address_of(2).unwrap();
+    let mut connection = connect(&admin, &address, Duration::from_secs(60)).unwrap();
+    let key = (0..).map(|it| format!("none{it}")).find(|it| rig.active_of(it) == 2).unwrap();
+    connection.call(&["BLPOP", &key, "1.2"]).expect("a slow answer is awaited");
+    rig.cluster.pause(2).unwrap();
+    assert_says(&connection.call(&["PING"]).unwrap_err().to_string(), "its cluster calls it down");
 }

@@ -31,7 +31,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(admin: Admin, flag: &'static str) -> Self {
-        Self { admin, flag }
+        Self { admin: admin.giving_up_on_the_dead(), flag }
     }
 
     pub fn partitions(&self, view: &SiteView) -> Partitions<'_> {

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::admin::framing::{read_reply, write_request};
 use crate::admin::last_good::LastGood;
+use crate::admin::watched::Watched;
 use crate::admin::{ClusterStatus, DROPPED, NodeState, NodeStatus, Operation, Request};
 
 /// Short, so that a paused node does not hold up a status.
@@ -59,6 +60,7 @@ pub struct Admin {
     ca: Option<PathBuf>,
     /// The files of its own certificate and key.
     certificate: Option<(PathBuf, PathBuf)>,
+    gives_up_on_the_dead: bool,
 }
 
 impl Admin {
@@ -74,12 +76,18 @@ impl Admin {
             password_file: None,
             ca: None,
             certificate: None,
+            gives_up_on_the_dead: false,
         }
     }
 
     /// Logs in as this named user, with its own password.
     pub fn with_user(self, user: Option<String>) -> Self {
         Self { user, ..self }
+    }
+
+    /// Waits for no answer from a node that the map calls dead. For a caller that then asks another.
+    pub fn giving_up_on_the_dead(self) -> Self {
+        Self { gives_up_on_the_dead: true, ..self }
     }
 
     pub fn user(&self) -> Option<&str> {
@@ -233,8 +241,14 @@ impl Admin {
     /// Connects to a client port, without logging in. `timeout` also bounds each read and write.
     pub fn open(&self, address: &str, timeout: Duration) -> Result<Stream> {
         let session = self.tls_session(address)?;
-        let plain = braidstream_net::connect_blocking(address, timeout)?;
-        let Some(session) = session else { return Ok(Box::new(plain)) };
+        let plain: Stream = match self.gives_up_on_the_dead && timeout > STATUS_TIMEOUT {
+            true => {
+                let admin = Self { gives_up_on_the_dead: false, ..self.clone() };
+                Box::new(Watched::connect(admin, address, timeout)?)
+            }
+            false => Box::new(braidstream_net::connect_blocking(address, timeout)?),
+        };
+        let Some(session) = session else { return Ok(plain) };
         Ok(Box::new(StreamOwned::new(session, plain)))
     }
 

@@ -29,6 +29,7 @@ mod survey;
 mod token;
 mod user_edits;
 mod verify;
+mod watched;
 
 pub use braidstream_log::run::KeyRange;
 
