@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use braidstream_cluster::name_nodes;
 use braidstream_replication::{NodeId, PartitionId};
 use braidstream_runtime::admin::{Admin, ClusterStatus, KeyRange, NodeState, NodeStatus};
 
@@ -115,17 +116,19 @@ fn mend(
     let holders =
         status.map.partition(partition).into_iter().flat_map(|it| it.assignment.holders());
     let others = Vec::from_iter(holders.filter(|&node| node != active));
-    let mut refused = Vec::new();
+    let (mut pages, mut suppliers) = (None, Vec::new());
     for &other in &others {
-        let excerpt = admin.excerpt(&address(other)?, partition, &ranges);
-        let outcome = excerpt.and_then(|excerpt| {
-            admin
-                .mend(&own, partition, &ranges, Some(&excerpt), false)
-                .inspect_err(|_| refused.push((other, excerpt)))
+        let brought = admin.bring_excerpt((&address(other)?, &own), partition, &ranges, &mut pages);
+        let outcome = brought.and_then(|()| {
+            suppliers.push(other);
+            admin.mend(&own, partition, &ranges, pages, false)
         });
         match outcome {
-            Ok(()) => return Ok(print(&format!("  mended from node {other}; nothing was lost"))?),
-            Err(error) => print(&format!("  node {other} cannot supply them: {error:#}"))?,
+            Ok(()) => {
+                let from = name_nodes(&suppliers);
+                return Ok(print(&format!("  mended from {from}; nothing was lost"))?);
+            }
+            Err(error) => print(&format!("  node {other} cannot supply them all: {error:#}"))?,
         }
     }
     let now = admin.status()?;
@@ -142,21 +145,15 @@ fn mend(
     if now.site.has_standby {
         print("  its standby may have those keys, so `standby follow` will stop and ask")?;
     }
-    // The copy that is least behind lacks the fewest changes.
-    refused.sort_by_key(|(_, excerpt)| excerpt.seqno);
-    for (other, excerpt) in refused.iter().rev() {
-        match admin.mend(&own, partition, &ranges, Some(excerpt), true) {
-            Ok(()) => {
-                return Ok(print(&format!(
-                    "  mended from node {other}, which is behind; those of the keys that have \
-                     changed since were given up"
-                ))?);
-            }
-            Err(error) => print(&format!("  node {other} cannot supply any of them: {error:#}"))?,
-        }
-    }
-    admin.mend(&own, partition, &ranges, None, true)?;
-    Ok(print("  the keys of those blocks were given up, and every other key was kept")?)
+    admin.mend(&own, partition, &ranges, pages, true)?;
+    Ok(print(&match &suppliers[..] {
+        [] => "  the keys of those blocks were given up, and every other key was kept".into(),
+        _ => format!(
+            "  mended from {}; the keys that are damaged there too, or that have changed since were \
+             given up",
+            name_nodes(&suppliers)
+        ),
+    })?)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use braidstream_cluster::WaitReason::CopiesLost;
 use braidstream_config::ByteSize;
 use braidstream_rig::{Rig, assert_says, show, within};
-use braidstream_runtime::admin::KeyRange;
+use braidstream_runtime::admin::{DataBlock, KeyRange};
 use braidstream_seats::resp::Value;
 
 use crate::limits::{MIB, TIMEOUT, limited};
@@ -401,32 +401,37 @@ fn two_copies_mend_each_other_among_the_rows_of_one_hash() {
     assert_eq!(lost(&rig), (vec![], vec![]));
 }
 
-/// Node 1's bad block has the hash's head too.
+/// One of the two bad blocks has the hash's head too. Either copy may be the active.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn two_copies_mend_each_other_within_one_hash() {
-    let mut rig = sold_without_node_2(&[]);
-    [(0, "block:b/5"), (1, "block:b/25")].iter().for_each(|&(node, name)| spoil(&rig, node, name));
-    start_until_failed(&mut rig, &[0, 1], 2);
-    assert!(rig.attempt("mend").is_ok(), "known bug: a copy supplies no row without its head");
+    for nodes in [[0, 1], [1, 0]] {
+        let mut rig = sold_without_node_2(&[]);
+        nodes.into_iter().zip(["block:b/5", "block:b/25"]).for_each(|(n, it)| spoil(&rig, n, it));
+        start_until_failed(&mut rig, &[0, 1], 2);
+        assert_says(&rig.run("mend"), "nothing was lost");
+        assert_eq!(lost(&rig), (vec![], vec![]));
+    }
 }
 
 /// This is what `mend` asks of a sound copy, if another's bad block has that hash's head.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_copy_supplies_a_hash_of_25_mib() {
     let rig = start(1);
-    let fetch = |key: &str| {
-        let range = KeyRange { first: key.into(), last: Some(key.into()), rows: None };
-        rig.cluster.admin().excerpt(&rig.address(0), 0, &[range]).map(|it| it.blocks.concat().len())
-    };
     let row = "r".repeat(MIB as usize / 4);
     (0..100).for_each(|field| write(&rig, &["HSET", "arena", &field.to_string(), &row]));
-    write(&rig, &["HSET", "club", "0", &row]);
     within(TIMEOUT, "the copy has runs", || rig.node_status(0).usage.runs > 0);
-    assert!(fetch("club").unwrap() >= row.len());
-    let bytes = fetch("arena").map_err(|error| format!("{error:#}"));
-    let is_too_large = bytes.as_ref().is_err_and(|it| it.contains("those keys take more than"));
-    assert!(!is_too_large, "known bug: an excerpt is held in memory, so it has a limit");
-    assert!(bytes.unwrap() >= 100 * row.len());
+    let (first, address, admin) = (b"arena".to_vec(), rig.address(0), rig.cluster.admin());
+    let ranges = vec![KeyRange { last: Some(first.clone()), first, ..KeyRange::default() }];
+    let (mut from, mut rows, mut pages) = (None, 0, 0);
+    while from.is_some() || pages == 0 {
+        let page = admin.excerpt_page(&address, 0, (&ranges, &[]), from).unwrap();
+        for bytes in page.blocks {
+            let mut block = DataBlock::default();
+            block.decode(&bytes).unwrap();
+            rows += (0..block.len()).filter(|&at| block.entry(at).value == row.as_bytes()).count();
+        }
+        (from, pages) = (page.next, pages + 1);
+    }
+    assert!(rows == 100 && pages > 1, "{rows} rows in {pages} pages");
+    admin.bring_excerpt((&address, &address), 0, &ranges, &mut None).unwrap();
 }

@@ -66,7 +66,7 @@ pub use settings::Settings;
 pub use shard::{
     Budgets, Finished, Job, Load, Nanos, Next, Shard, ShardHost, ShardInput, Workspace, shard_of,
 };
-pub use spool::{SpoolFile, Spools};
+pub use spool::{SharedFile, SpoolFile, SpooledChunk, Spools};
 pub use time::{
     Absence, ClockStatus, Clocks, ClusterClock, KernelClocks, Moment, ResetRefusal, SavedClock,
     TimeReply,

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use braidstream_log::run::{Excerpt, Hole, Outgoing, Stack};
+use braidstream_log::run::{Outgoing, Repair, Stack};
 use braidstream_replication::Seqno;
 
 use crate::{Settings, Table, TableSnapshot};
@@ -23,8 +23,7 @@ pub(crate) struct RunPolicy {
 /// How a copy is to be rebuilt without its bad blocks (rule D5).
 pub(crate) struct Mend {
     pub policy: RunPolicy,
-    pub holes: Vec<Hole>,
-    pub excerpt: Option<Excerpt>,
+    pub repair: Repair,
     pub seqno: Seqno,
 }
 
@@ -61,10 +60,9 @@ impl RunPolicy {
 impl Mend {
     pub fn snapshot(self, table: &impl Table, is_tainted: bool) -> Option<Box<dyn TableSnapshot>> {
         let (stack, whole) = table.as_runs()?;
-        let may_lose_keys = self.excerpt.as_ref().is_none_or(|it| it.accepts_loss);
-        let mut outgoing =
-            whole.mended((&stack, self.holes), self.excerpt, self.seqno, !is_tainted)?;
-        if let Some(state) = table.state_for_mending(may_lose_keys) {
+        let state = table.state_for_mending(self.repair.accepts_loss);
+        let mut outgoing = whole.mended(&stack, self.repair, self.seqno, !is_tainted)?;
+        if let Some(state) = state {
             outgoing = outgoing.with_state(state);
         }
         Some(Box::new(RunSnapshot { outgoing, chunk_bytes: self.policy.chunk_bytes }))

@@ -46,20 +46,21 @@ impl Spools {
     }
 
     /// Its length counts in `total_bytes` for as long as it lasts.
-    pub(crate) fn create_shared(&self, total_bytes: Arc<AtomicU64>) -> io::Result<Arc<SharedFile>> {
+    pub fn create_shared(&self, total_bytes: Arc<AtomicU64>) -> io::Result<Arc<SharedFile>> {
         let (file, bytes) = (Mutex::new((self.create)()?), AtomicU64::new(0));
         Ok(Arc::new(SharedFile { file, bytes, total_bytes }))
     }
 }
 
 /// It goes with the last of its chunks.
-pub(crate) struct SharedFile {
+pub struct SharedFile {
     file: Mutex<Box<dyn SpoolFile>>,
     bytes: AtomicU64,
     total_bytes: Arc<AtomicU64>,
 }
 
-pub(crate) struct SpooledChunk {
+/// Bytes that wait in a [`SharedFile`].
+pub struct SpooledChunk {
     file: Arc<SharedFile>,
     offset: u64,
     length: usize,
@@ -89,7 +90,7 @@ impl Drop for SharedFile {
 
 impl SpooledChunk {
     /// Appends its bytes.
-    pub fn read(self, out: &mut Vec<u8>) -> io::Result<()> {
+    pub fn read(&self, out: &mut Vec<u8>) -> io::Result<()> {
         let start = out.len();
         out.resize(start + self.length, 0);
         let mut file = self.file.file.lock();

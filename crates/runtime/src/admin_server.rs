@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use crate::digests::Digests;
 use crate::gauges::Gauges;
 use crate::link_thread::{Message, call};
-use crate::mending::Mender;
+use crate::mending::{Mender, StagedExcerpts};
 use crate::status::fill_status;
 use crate::storage::Storage;
 use crate::timing::read_clocks;
@@ -59,6 +59,7 @@ pub struct Admin<T: Table> {
     pub gauges: Arc<Gauges>,
     pub digests: Digests,
     pub standby_lag: StandbyLag,
+    pub excerpts: Arc<StagedExcerpts>,
 }
 
 impl<T: Table> Admin<T> {
@@ -166,16 +167,21 @@ impl<T: Table> Admin<T> {
             Request::BadRanges { partition } => {
                 Response::Ranges(self.mender(partition)?.bad_ranges().await?)
             }
-            Request::Excerpt { partition, ranges } => {
-                Response::Excerpt(self.mender(partition)?.excerpt(ranges).await?)
+            Request::Excerpt { partition, ranges, lacking, from } => {
+                Response::Excerpt(self.mender(partition)?.excerpt(ranges, lacking, from).await?)
             }
             Request::StageExcerpt { offset, piece } => {
-                self.storage.staged_excerpt.put(offset, &piece).map(|()| Response::Done)?
+                self.excerpts.put(offset, &piece).map(|()| Response::Done)?
+            }
+            Request::KeepExcerpt { earlier, checksum } => {
+                let excerpts = Arc::clone(&self.excerpts);
+                tokio::task::spawn_blocking(move || excerpts.keep(earlier, checksum)).await??;
+                Response::Done
             }
             Request::Mend { partition, ranges, checksum, accepts_loss } => {
-                let excerpt =
-                    checksum.map(|it| self.storage.staged_excerpt.take(it)).transpose()?;
-                self.mender(partition)?.mend(ranges, excerpt, accepts_loss).await?;
+                let excerpts = checksum.map_or(Ok(Vec::new()), |it| self.excerpts.read(it))?;
+                self.mender(partition)?.mend(ranges, excerpts, accepts_loss).await?;
+                self.excerpts.clear();
                 Response::Done
             }
         })

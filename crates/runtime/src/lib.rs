@@ -181,6 +181,7 @@ async fn serve<A: Application, P: ClientPort>(
         gauges: Gauges::start(config.node_id, stages.clone(), tables, budgets.replies)?,
         digests: digests::Digests::start()?,
         standby_lag: Default::default(),
+        excerpts: Arc::new(mending::StagedExcerpts::new(storage::spools(&config))),
     });
 
     let mut tasks = Tasks::new();

@@ -1,40 +1,108 @@
 //! A node's part in `braidstream mend` (rule D5).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use braidstream_log::run::{self, Hole, KeyRange, Outgoing, Stack};
+use braidstream_log::run::{self, Hole, KeyRange, Outgoing, OwnedName, Repair, Stack};
 use braidstream_net::mailbox::Outbox;
-use braidstream_node::Table;
+use braidstream_node::{SharedFile, SpooledChunk, Spools, Table};
 use braidstream_replication::{Epoch, PartitionId, Seqno};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use crate::admin::Excerpt;
+use crate::admin::ExcerptPage;
 use crate::link_thread::{Message, call};
 
-/// Both nodes hold an excerpt in memory, also as JSON, which takes up to four characters for a byte.
-const MAX_EXCERPT_BYTES: usize = 24 << 20;
+/// Both nodes hold a page in memory, also as JSON, which takes up to four characters for a byte.
+const PAGE_BYTES: usize = 4 << 20;
+/// A page's last value may be of the largest size.
+const MAX_PAGE_JSON_BYTES: usize = 128 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The JSON of an excerpt, as far as it has come.
-#[derive(Default)]
-pub struct StagedExcerpt(Mutex<Vec<u8>>);
+/// The pages that the command has brought from other copies. Their blocks wait in a file.
+pub struct StagedExcerpts {
+    spools: Spools,
+    staged: Mutex<Staged>,
+}
 
-impl StagedExcerpt {
+#[derive(Default)]
+struct Staged {
+    /// Of the next page, as far as it has come.
+    json: Vec<u8>,
+    /// Of all pages, so that the command that has brought them can be told from any other.
+    checksum: u32,
+    file: Option<Arc<SharedFile>>,
+    /// Each with its last page, whose blocks have gone to the list.
+    excerpts: Vec<(ExcerptPage, Vec<Arc<SpooledChunk>>)>,
+}
+
+/// The checksum of the pages so far, and of one more.
+pub fn chain_checksum(earlier: u32, json: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(
+        [earlier, crc_fast::crc32_iscsi(json)].map(u32::to_le_bytes).as_flattened(),
+    )
+}
+
+impl StagedExcerpts {
+    pub fn new(spools: Spools) -> Self {
+        Self { spools, staged: Mutex::default() }
+    }
+
     pub fn put(&self, offset: usize, piece: &str) -> Result<()> {
-        ensure!(offset <= 5 * MAX_EXCERPT_BYTES, "the excerpt is too large");
-        let mut json = self.0.lock();
+        ensure!(offset <= MAX_PAGE_JSON_BYTES, "the page is too large");
+        let json = &mut self.staged.lock().json;
         json.truncate(offset);
         json.extend_from_slice(piece.as_bytes());
         Ok(())
     }
 
-    pub fn take(&self, checksum: u32) -> Result<Excerpt> {
-        let json = std::mem::take(&mut *self.0.lock());
-        ensure!(crc_fast::crc32_iscsi(&json) == checksum, "another `mend` has come between");
-        Ok(serde_json::from_slice(&json)?)
+    /// Adds the page that was put. With no `earlier` ones it starts afresh. It waits for the disk.
+    pub fn keep(&self, earlier: Option<u32>, checksum: u32) -> Result<()> {
+        // A disk that hangs must not keep the lock from `put`.
+        let mut staged = std::mem::take(&mut *self.staged.lock());
+        let json = std::mem::take(&mut staged.json);
+        staged = earlier.map_or_else(Staged::default, |_| staged);
+        staged.checksum = chain_checksum(staged.checksum, &json);
+        ensure!(staged.checksum == checksum, "another `mend` has come between");
+        let mut page: ExcerptPage = serde_json::from_slice(&json)?;
+        let file =
+            staged.file.take().map_or_else(|| self.spools.create_shared(Arc::default()), Ok)?;
+        // An excerpt that was given up half way is dropped.
+        let begun = staged.excerpts.pop_if(|(last, _)| last.next.is_some());
+        let begun = begun.filter(|(last, _)| page.from.is_some() && last.next == page.from);
+        ensure!(
+            begun.as_ref().map_or(page.from.is_none(), |(it, _)| it.record == page.record),
+            "that copy has changed meanwhile"
+        );
+        let mut blocks = begun.map_or_else(Vec::new, |(_, blocks)| blocks);
+        for block in std::mem::take(&mut page.blocks) {
+            blocks.push(Arc::new(file.append(&block)?));
+        }
+        staged.excerpts.push((page, blocks));
+        *self.staged.lock() = Staged { file: Some(file), ..staged };
+        Ok(())
+    }
+
+    /// The complete ones, each with the epoch of its seqno.
+    pub fn read(&self, checksum: u32) -> Result<Vec<(Epoch, run::Excerpt)>> {
+        let staged = self.staged.lock();
+        ensure!(staged.checksum == checksum, "another `mend` has come between");
+        let complete = staged.excerpts.iter().filter(|(last, _)| last.next.is_none());
+        let read = |chunk: Arc<SpooledChunk>| {
+            let mut block = Vec::new();
+            chunk.read(&mut block).map(|()| block)
+        };
+        Ok(Vec::from_iter(complete.map(|(last, blocks)| {
+            let ((epoch, seqno), lacking) = (last.record, last.lacking.clone());
+            let blocks = Box::new(blocks.clone().into_iter().map(read));
+            (epoch, run::Excerpt { seqno, lacking, blocks })
+        })))
+    }
+
+    pub fn clear(&self) {
+        *self.staged.lock() = Staged::default();
     }
 }
 
@@ -48,31 +116,45 @@ impl<T: Table> Mender<'_, T> {
         Ok(self.holes().await?.iter().map(Hole::range).collect())
     }
 
-    pub async fn excerpt(&self, ranges: Vec<KeyRange>) -> Result<Excerpt> {
-        let ((epoch, seqno), _, whole) = self.borrow_runs().await?;
+    pub async fn excerpt(
+        &self,
+        ranges: Vec<KeyRange>,
+        lacking: Vec<KeyRange>,
+        from: Option<OwnedName>,
+    ) -> Result<ExcerptPage> {
+        let (record, stack, whole) = self.borrow_runs().await?;
         let whole = whole.context("a change to its copy needed a bad block")?;
-        let blocks = spawn_blocking(move || whole.excerpt(&ranges, MAX_EXCERPT_BYTES)).await??;
-        let too_large = || format!("those keys take more than {MAX_EXCERPT_BYTES} bytes");
-        Ok(Excerpt { epoch, seqno, blocks: blocks.with_context(too_large)? })
+        let read = move || {
+            let start = (&from.clone().unwrap_or_default(), PAGE_BYTES);
+            let run::Page { blocks, next } = whole.excerpt((&stack, &lacking), &ranges, start)?;
+            Ok(ExcerptPage { record, lacking, from, blocks, next })
+        };
+        spawn_blocking(read).await?
     }
 
     pub async fn mend(
         &self,
         ranges: Vec<KeyRange>,
-        excerpt: Option<Excerpt>,
+        excerpts: Vec<(Epoch, run::Excerpt)>,
         accepts_loss: bool,
     ) -> Result<()> {
         let (holes, partition) = (self.holes().await?, self.partition);
         ensure!(holes.iter().map(Hole::range).eq(ranges), "its bad blocks have changed");
-        ensure!(accepts_loss || excerpt.is_some() || holes.is_empty(), "keys would be lost");
-        let excerpt = excerpt.map(|Excerpt { epoch, seqno, blocks }| {
-            (epoch, run::Excerpt { seqno, blocks, accepts_loss })
+        let begin = call(self.outbox, move |node, _| {
+            let is_of_this_log = |(epoch, it): &(Epoch, run::Excerpt)| {
+                node.replicator().epoch_at(partition, it.seqno) == Some(*epoch)
+            };
+            let excerpts =
+                Vec::from_iter(excerpts.into_iter().filter(is_of_this_log).map(|it| it.1));
+            ensure!(
+                accepts_loss || holes.iter().all(|hole| hole.is_covered_by(&excerpts)),
+                "it is too old, or has bad blocks there too"
+            );
+            let repair = Repair { holes, excerpts, accepts_loss };
+            ensure!(node.mend(partition, repair), "this copy is no longer a failed active");
+            Ok(())
         });
-        let has_begun = call(self.outbox, move |node, _| node.mend(partition, holes, excerpt));
-        ensure!(
-            has_begun.await == Some(true),
-            "the other copy is too old, or this one is no longer a failed active"
-        );
+        begin.await.context("it is stopping")??;
         let outcome = || {
             call(self.outbox, move |node, _| {
                 let is_mended = !node.replicator().copy_status(partition).state_failed;
@@ -82,7 +164,10 @@ impl<T: Table> Mender<'_, T> {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             if let Some(is_mended) = outcome().await.context("it is stopping")? {
-                ensure!(is_mended, "some of the keys are newer here, or the disk failed again");
+                ensure!(
+                    is_mended,
+                    "some of the keys are newer here or damaged there, or the disk failed again"
+                );
                 tracing::warn!(
                     partition,
                     is_loss = accepts_loss,

@@ -22,7 +22,6 @@ use crate::admin::Histogram;
 use crate::boot_record::DiskRecord;
 use crate::link_thread::Message;
 use crate::memory::resident_bytes;
-use crate::mending::StagedExcerpt;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Nodes that share a machine have fewer table threads, and so leave their neighbours some cores.
@@ -39,7 +38,6 @@ pub struct Storage {
     pub monitor: OnceLock<Monitor>,
     pub at_start: OnceLock<DiskAtStart>,
     pub sync_times: Mutex<Histogram>,
-    pub staged_excerpt: StagedExcerpt,
     pub turns: OnceLock<SavedTurns>,
     record: Arc<DiskRecord>,
     /// Dropping them could wait for ever on a stuck disk, so only [`Self::close`] does.
@@ -71,9 +69,9 @@ pub fn spools(config: &Config) -> Spools {
 
 impl Storage {
     pub fn new(record: Arc<DiskRecord>) -> Self {
-        let (progress, monitor, at_start, sync_times, turns, staged_excerpt) = Default::default();
+        let (progress, monitor, at_start, sync_times, turns) = Default::default();
         let threads = Mutex::default();
-        Self { progress, monitor, at_start, sync_times, turns, staged_excerpt, record, threads }
+        Self { progress, monitor, at_start, sync_times, turns, record, threads }
     }
 
     /// Seals the log, so that the next start cannot take damage at its end for a torn write.

@@ -1,149 +1,50 @@
-//! A whole copy without its bad blocks. Their keys come from another copy, or are left out (rule D5).
+//! A whole copy without its bad blocks. Their keys come from other copies, or are left out (rule D5).
+//!
+//! Each name comes from the first copy that has the key's present version, and no bad block there. So
+//! a collection may be put together from several. A key is left out whole, or not at all.
 
-use std::io;
-use std::sync::Arc;
-
-use braidstream_replication::Seqno;
-use serde::{Deserialize, Serialize};
-
+use super::excerpt::{Excerpt, Spares};
+use super::holes::{Head, Hole, KeyRange, do_all_lack, judge};
 use super::index::Name;
-use super::transfer::Unwritten;
-use super::{BadBlock, Entry, Merge, MergedRun, Run, RunWriter, Stack, is_data, key_hash};
+use super::{BadBlock, Entry, Merge, MergedRun, Run, Stack};
 
-/// Keys with their rows. Both ends are included.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRange {
-    pub first: Vec<u8>,
-    /// Without one, it has no end.
-    pub last: Option<Vec<u8>>,
-    /// Of the first key, it has only the head and these rows.
-    #[serde(default)]
-    pub rows: Option<RowRange>,
-}
-
-/// Subkeys from the first on, and before the second if there is one.
-type RowRange = (Vec<u8>, Option<Vec<u8>>);
-
-fn has_row((from, to): &RowRange, subkey: &[u8]) -> bool {
-    **from <= *subkey && to.as_deref().is_none_or(|to| subkey < to)
-}
-
-impl KeyRange {
-    fn has(&self, (key, subkey): Name) -> bool {
-        let rows = self.rows.as_ref().filter(|_| key == self.first).zip(subkey);
-        *self.first <= *key
-            && self.last.as_deref().is_none_or(|last| key <= last)
-            && rows.is_none_or(|(rows, subkey)| has_row(rows, subkey))
-    }
-
-    /// Whether it has any name from `start` on, and before `end` if there is one.
-    fn overlaps(&self, start: Name, end: Option<Name>) -> bool {
-        let first_row = self.rows.as_ref().map(|(from, _)| (&*self.first, Some(&**from)));
-        let is_within = |name| start <= name && end.is_none_or(|end| name < end);
-        self.has(start) || is_within((&self.first, None)) || first_row.is_some_and(is_within)
-    }
-}
-
-/// A block that cannot be read.
-#[derive(Clone)]
-pub struct Hole {
-    run: Arc<Run>,
-    block: usize,
-    /// How many runs lie above its own.
-    depth: usize,
-}
-
-/// The keys in some ranges, as another copy had them at `seqno`.
-pub struct Excerpt {
-    pub seqno: Seqno,
-    pub blocks: Vec<Vec<u8>>,
-    /// A key that has changed after `seqno` is then left out. Otherwise it fails the mending.
+/// What takes the place of a copy's bad blocks.
+pub struct Repair {
+    pub holes: Vec<Hole>,
+    pub excerpts: Vec<Excerpt>,
+    /// A key that no copy can supply is then left out. Otherwise it fails the mending.
     pub accepts_loss: bool,
 }
 
-impl Stack {
-    /// Reads every block. Gives `None` if one that has failed before can be read now: a change may
-    /// have been applied without it, and only a restart applies that again.
-    pub fn find_holes(&self) -> io::Result<Option<Vec<Hole>>> {
-        let mut holes = Vec::new();
-        for (depth, run) in self.runs().iter().enumerate() {
-            let bad = run.find_bad_blocks()?;
-            if !run.failed_lookups().is_subset(&bad) || run.have_gaps_shrunk()? {
-                return Ok(None);
-            }
-            holes.extend(bad.into_iter().map(|block| Hole { run: Arc::clone(run), block, depth }));
-        }
-        Ok(Some(holes))
-    }
-}
-
-impl Hole {
-    pub fn range(&self) -> KeyRange {
-        let ((first, from), end) = self.run.name_range(self.block);
-        let to = end.filter(|end| end.0 == first).and_then(|end| end.1).map(Vec::from);
-        // A gap has no length, and may follow another that has the head.
-        let from = from.filter(|_| self.run.line(self.block).stored_bytes > 0);
-        let (last, rows) = (end.map(|end| end.0.to_vec()), from.map(|from| (from.to_vec(), to)));
-        KeyRange { first: first.to_vec(), last, rows }
-    }
-
-    /// The rows that it may hold of a key whose head lies before it.
-    fn rows_of(&self, key: &[u8]) -> Option<RowRange> {
-        let KeyRange { first, rows, .. } = self.range();
-        rows.filter(|_| first == key)
-    }
-
-    /// The seqno that another copy must have reached to supply its keys. An older one could also
-    /// bring back a key whose tombstone has been purged, if the filter admits that by chance.
-    pub fn newest(&self) -> Seqno {
-        self.run.line(self.block).newest.max(self.run.footer().purged)
-    }
-
-    fn is(&self, run: &Run, block: usize) -> bool {
-        (self.run.id(), self.block) == (run.id(), block)
-    }
-
-    /// A small run's block may span most of the keys, so the run's filter is asked too.
-    fn may_hold(&self, key: &[u8]) -> bool {
-        let Self { run, block, .. } = self;
-        let has_rows_here = || run.line(*block).key == key;
-        let head = run.find(key, None, key_hash(key, run.footer().seed));
-        head.is_some_and(|head| head == *block || has_rows_here())
-    }
-}
-
-/// Where the new run gets a key from.
-#[derive(PartialEq)]
-enum Source {
-    Own,
-    Excerpt,
-    /// The excerpt for these rows, and this copy for the rest. Both have the same version of the key.
-    Both(Vec<RowRange>),
-    Neither,
+/// A copy that has a key's present version.
+struct Source {
+    /// Of its excerpt. `None` for this copy.
+    index: Option<usize>,
+    has_head: bool,
+    /// The bad blocks that may have some of the key's rows.
+    lacking: Vec<KeyRange>,
 }
 
 impl Source {
-    /// Whether an entry of its key comes from the excerpt.
-    fn is_spare(&self, subkey: Option<&[u8]>) -> bool {
-        match self {
-            Self::Both(ranges) => {
-                subkey.is_some_and(|it| ranges.iter().any(|rows| has_row(rows, it)))
-            }
-            _ => *self == Self::Excerpt,
+    fn has(&self, name: Name) -> bool {
+        match name.1 {
+            None => self.has_head,
+            Some(_) => !self.lacking.iter().any(|it| it.spans(name)),
         }
     }
 }
 
 /// Decides which version of each key goes into the new run.
 pub(super) struct Mending {
+    stack: Stack,
     holes: Vec<Hole>,
-    /// The excerpt's entries, and its seqno.
-    spares: Option<(Merge, Seqno)>,
+    spares: Vec<Spares>,
     accepts_loss: bool,
     /// No change in memory was applied without a block that it needed.
     trusts_memory: bool,
-    /// The last key that this copy has any entry of.
-    current: Option<(Vec<u8>, Source)>,
+    /// The key of the last name, and its sources, best first.
+    key: Option<Vec<u8>>,
+    sources: Vec<Source>,
 }
 
 impl Mending {
@@ -151,22 +52,22 @@ impl Mending {
     pub fn new(
         merge: &mut Merge,
         stack: &Stack,
-        holes: Vec<Hole>,
-        excerpt: Option<Excerpt>,
+        repair: Repair,
         trusts_memory: bool,
     ) -> Option<Self> {
+        let Repair { holes, excerpts, accepts_loss } = repair;
         let is_hole = |run: &Run, block| holes.iter().any(|hole| hole.is(run, block));
         let are_all_known = (stack.runs().iter())
             .all(|run| run.failed_lookups().into_iter().all(|block| is_hole(run, block)));
+        let is_allowed = accepts_loss || holes.iter().all(|hole| hole.is_covered_by(&excerpts));
         merge.skip_blocks(&is_hole);
-        let accepts_loss = excerpt.as_ref().is_none_or(|it| it.accepts_loss);
-        let spares = excerpt.map(|Excerpt { seqno, blocks, .. }| {
-            (Merge::of([Box::new(Unwritten(blocks.into_iter())) as _].into_iter(), 0), seqno)
-        });
-        are_all_known.then_some(Self { holes, spares, accepts_loss, trusts_memory, current: None })
+        let (stack, spares) = (stack.clone(), excerpts.into_iter().map(Spares::new).collect());
+        let (key, sources) = Default::default();
+        let mending = Self { stack, holes, spares, accepts_loss, trusts_memory, key, sources };
+        (are_all_known && is_allowed).then_some(mending)
     }
 
-    /// Deals with one entry. Returns whether any is left.
+    /// Deals with one name. Returns whether any is left.
     pub fn step(
         &mut self,
         MergedRun { merge, writer, .. }: &mut MergedRun,
@@ -174,88 +75,76 @@ impl Mending {
         if !merge.approach()? {
             return Ok(true);
         }
-        let runs_used = merge.runs_used();
-        let Some(entry) = merge.peek()? else {
-            self.take_spares_before(None, writer)?;
+        self.spares.iter_mut().try_for_each(Spares::fill)?;
+        let (runs_used, own) = (merge.runs_used(), merge.peek()?);
+        let spares = self.spares.iter().filter_map(Spares::entry);
+        let Some(name) = own.into_iter().chain(spares).map(|it| it.name()).min() else {
             writer.finish();
             return Ok(false);
         };
-        if self.current.as_ref().is_none_or(|(key, _)| key != entry.key) {
-            self.take_spares_before(Some((entry.key, None)), writer)?;
-            let source = self.source_of(entry, runs_used)?;
-            self.current = Some((entry.key.to_vec(), source));
+        let is_new_key = self.key.as_deref() != Some(name.0);
+        if is_new_key {
+            let first = own.filter(|it| it.key == name.0).map(|it| (it, runs_used));
+            let sources = self.sources_of(name.0, first);
+            self.sources = sources.or(self.accepts_loss.then(Vec::new)).ok_or(BadBlock)?;
+            name.0.clone_into(self.key.get_or_insert_default());
         }
-        let is_own = |(_, it): &(_, Source)| *it != Source::Neither && !it.is_spare(entry.subkey);
-        if entry.kind != 0 && self.current.as_ref().is_some_and(is_own) {
-            self.take_spares_before(Some(entry.name()), writer)?;
+        let entry_of = |index: Option<usize>| {
+            index.map_or(own, |it| self.spares[it].entry()).filter(|it| it.name() == name)
+        };
+        // A page repeats its first key's head.
+        let source =
+            self.sources.iter().find(|it| it.has(name) && (is_new_key || name.1.is_some()));
+        if let Some(entry) = source.and_then(|it| entry_of(it.index)).filter(|it| it.kind != 0) {
             writer.push(&entry);
         }
-        merge.advance();
+        let is_own_done = entry_of(None).is_some();
+        let done =
+            Vec::from_iter((0..self.spares.len()).filter(|&it| entry_of(Some(it)).is_some()));
+        done.into_iter().for_each(|index| self.spares[index].advance());
+        if is_own_done {
+            merge.advance();
+        }
         Ok(true)
     }
 
-    /// `first` is the key's first entry that can be read.
-    fn source_of(&mut self, first: Entry, runs_used: usize) -> Result<Source, BadBlock> {
-        let is_above =
-            |hole: &Hole| runs_used <= hole.depth + 1 && (self.trusts_memory || runs_used > 1);
-        let holes = self.holes.iter().filter(|hole| !is_above(hole) && hole.may_hold(first.key));
-        let lost_rows: Option<Vec<_>> = holes.map(|hole| hole.rows_of(first.key)).collect();
-        let source = match (lost_rows.filter(|_| first.subkey.is_none()), &mut self.spares) {
-            (Some(rows), _) if rows.is_empty() => Some(Source::Own),
-            (Some(rows), Some((spares, _))) if first.kind != 0 => {
-                let is_same = |it: Entry| (it.name(), it.seqno) == (first.name(), first.seqno);
-                spares.peek()?.is_some_and(is_same).then_some(Source::Both(rows))
-            }
-            (_, Some((_, seqno))) => (first.seqno <= *seqno).then_some(Source::Excerpt),
-            (_, None) => None,
+    /// `first` is the key's first entry in this copy. Gives no sources for an absent key, and `None` if
+    /// the key is lost.
+    fn sources_of(&self, key: &[u8], first: Option<(Entry, usize)>) -> Option<Vec<Source>> {
+        let (head, holes) = match first {
+            Some(first) => judge((&self.stack, &self.holes), first, self.trusts_memory),
+            None => (Head::LostWithRows, self.holes.iter().filter(|it| it.may_hold(key)).collect()),
         };
-        // The other copy lacks this key's last change, so its version would be an old one.
-        source.or(self.accepts_loss.then_some(Source::Neither)).ok_or(BadBlock)
-    }
-
-    fn take_spares_before(
-        &mut self,
-        end: Option<Name>,
-        writer: &mut RunWriter,
-    ) -> Result<(), BadBlock> {
-        let Some((spares, _)) = &mut self.spares else { return Ok(()) };
-        while let Some(spare) = spares.peek()?.filter(|it| end.is_none_or(|end| it.name() < end)) {
-            let is_wanted = (self.current.as_ref())
-                .is_none_or(|(key, source)| key != spare.key || source.is_spare(spare.subkey));
-            if is_wanted && self.holes.iter().any(|hole| hole.may_hold(spare.key)) {
-                writer.push(&spare);
-            }
-            spares.advance();
+        let lacking = holes.iter().map(|hole| hole.range()).collect();
+        let own = Source { index: None, has_head: head == Head::Known, lacking };
+        if holes.is_empty() {
+            return Some(Vec::from_iter(Some(own).filter(|it| it.has_head)));
         }
-        Ok(())
-    }
-}
-
-/// The blocks of an [`Excerpt`]. `None` if they would take more than `max_bytes`.
-pub(super) fn excerpt(
-    MergedRun { mut merge, mut writer, .. }: MergedRun,
-    ranges: &[KeyRange],
-    max_bytes: usize,
-) -> Result<Option<Vec<Vec<u8>>>, BadBlock> {
-    merge.skip_blocks(&|run, block| {
-        let (start, end) = run.name_range(block);
-        !ranges.iter().any(|range| range.overlaps(start, end))
-    });
-    let (mut blocks, mut bytes, mut has_more) = (Vec::new(), 0, true);
-    while has_more && bytes <= max_bytes {
-        match merge.peek()? {
-            Some(entry) if entry.kind == 0 || !ranges.iter().any(|it| it.has(entry.name())) => {}
-            Some(entry) => writer.push(&entry),
-            None => {
-                writer.finish();
-                has_more = false;
+        // A copy that lacks the key's last change would have an old version.
+        let unknown = holes.iter().filter(|_| !own.has_head).map(|hole| hole.newest());
+        let last_change = unknown.chain(first.map(|it| it.0.seqno)).max()?;
+        let mut value = first.map(|it| it.0).filter(|_| own.has_head);
+        let mut sources = Vec::from_iter((head != Head::LostWithRows).then_some(own));
+        for (index, spares) in self.spares.iter().enumerate() {
+            let Excerpt { seqno, lacking, .. } = &spares.excerpt;
+            match spares.entry().filter(|it| it.name() == (key, None)) {
+                _ if *seqno < last_change => {}
+                Some(entry) => {
+                    let has_head = entry.kind != 0;
+                    value = value.or(Some(entry).filter(|_| has_head));
+                    sources.push(Source { index: Some(index), has_head, lacking: lacking.clone() });
+                }
+                None if head == Head::Known || lacking.iter().any(|it| it.spans((key, None))) => {}
+                None => return Some(Vec::new()),
             }
         }
-        merge.advance();
-        for block in std::iter::from_fn(|| writer.take_block()).filter(|it| is_data(it)) {
-            bytes += block.len();
-            blocks.push(block);
+        sources.sort_by_key(|it| !it.has_head);
+        let lacking = Vec::from_iter(sources.iter().map(|it| &it.lacking[..]));
+        if value?.split_head().is_none() {
+            sources.truncate(1);
+        } else if do_all_lack(&lacking, (key, Some(&[])), |name| name.0 == key) {
+            return None;
         }
+        Some(sources)
     }
-    Ok((bytes <= max_bytes).then_some(blocks))
 }

@@ -29,6 +29,8 @@ pub struct Merge {
     /// The current entry's value, if it is a head.
     head: Vec<u8>,
     existed: bool,
+    /// The current key, if blocks are skipped. Its head may be in one.
+    key: Option<Vec<u8>>,
 }
 
 /// Goes through one run's entries. It starts before the first.
@@ -112,13 +114,14 @@ impl Merge {
             repeater: None,
         }));
         let (ties, state) = ((0..scans.len()).collect(), State::Passed);
-        let (waiting, row_depth, generation, head, existed) = Default::default();
-        Self { scans, since, ties, waiting, state, row_depth, generation, head, existed }
+        let (waiting, row_depth, generation, head, existed, key) = Default::default();
+        Self { scans, since, ties, waiting, state, row_depth, generation, head, existed, key }
     }
 
     /// Leaves out these blocks of the runs that are in files. It must not have started.
     pub(super) fn skip_blocks(&mut self, is_skipped: &dyn Fn(&Run, usize) -> bool) {
         self.scans.iter_mut().for_each(|scan| scan.blocks.skip(is_skipped));
+        self.key = Some(Vec::new());
     }
 
     /// How many of the runs, from the newest on, the current key may draw on.
@@ -173,6 +176,12 @@ impl Merge {
         let least = self.ties.first().and_then(|&first| self.scans[first].name());
         while let Some(tie) = self.waiting.pop_if(|other| self.scans[*other].name() == least) {
             self.ties.push(tie);
+        }
+        if let (Some(current), Some((key, _))) = (&mut self.key, least)
+            && current != key
+        {
+            key.clone_into(current);
+            (self.row_depth, self.generation) = (self.scans.len(), None);
         }
         let is_wanted = match least {
             None => return Ok(State::Ended),

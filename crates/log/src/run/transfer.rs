@@ -10,7 +10,9 @@
 use braidstream_replication::codec::{Reader, put_bytes, put_varint};
 use braidstream_replication::{Malformed, Seqno};
 
-use super::mending::{self, Excerpt, Hole, KeyRange, Mending};
+use super::excerpt::{self, OwnedName, Page};
+use super::holes::KeyRange;
+use super::mending::{Mending, Repair};
 use super::reader::{Blocks, Sequential};
 use super::{
     BadBlock, Block, DataBlock, Entry, Footer, Merge, MergedRun, RunWriter, Stack, is_data,
@@ -57,29 +59,31 @@ impl Outgoing {
         Self { state: Some(state), ..self }
     }
 
-    /// The same copy at a later `seqno`, without the holes in its `stack`. Their keys come from the
-    /// excerpt, if there is one. `None` if a lookup has met a further bad block.
+    /// The same copy at a later `seqno`, without the holes in its `stack`. `None` if a lookup has met a
+    /// further bad block, or keys would be lost that must not be.
     pub fn mended(
         mut self,
-        (stack, holes): (&Stack, Vec<Hole>),
-        excerpt: Option<Excerpt>,
+        stack: &Stack,
+        repair: Repair,
         seqno: Seqno,
         trusts_memory: bool,
     ) -> Option<Self> {
-        let mending = Mending::new(&mut self.merged.merge, stack, holes, excerpt, trusts_memory)?;
+        let mending = Mending::new(&mut self.merged.merge, stack, repair, trusts_memory)?;
         // The lost keys leave no tombstones, so whoever is behind this seqno needs everything.
         let footer = Footer { seqno, purged: seqno, ..self.footer };
         // Its state may speak of them too.
         Some(Self { footer, mending: Some(Box::new(mending)), state: None, ..self })
     }
 
-    /// The blocks of an [`Excerpt`]. `None` if they would take more than `max_bytes`.
+    /// About so many bytes of an [`Excerpt`](super::Excerpt), from a name on. `lacking` are the bad
+    /// blocks in its own `stack`.
     pub fn excerpt(
         self,
+        (stack, lacking): (&Stack, &[KeyRange]),
         ranges: &[KeyRange],
-        max_bytes: usize,
-    ) -> Result<Option<Vec<Vec<u8>>>, BadBlock> {
-        mending::excerpt(self.merged, ranges, max_bytes)
+        (from, bytes): (&OwnedName, usize),
+    ) -> Result<Page, BadBlock> {
+        excerpt::page(self.merged, (stack, lacking), ranges, (from, bytes))
     }
 
     /// Appends a chunk of about this size. Returns whether more follow.
@@ -114,7 +118,7 @@ impl Outgoing {
     }
 }
 
-pub(super) struct Unwritten<I>(pub I);
+struct Unwritten<I>(I);
 
 impl<I: Iterator<Item = Vec<u8>> + Send> Blocks for Unwritten<I> {
     fn decode_next(&mut self, block: &mut DataBlock) -> Result<bool, BadBlock> {

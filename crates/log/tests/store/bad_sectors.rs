@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use braidstream_log::run::{
-    BadBlock, Block, Entry, Excerpt, Footer, Hole, Outgoing, RunWriter, Stack, key_hash, row_hash,
+    BadBlock, Block, Entry, Excerpt, Footer, Hole, Outgoing, OwnedName, Repair, RunWriter, Stack,
+    key_hash, row_hash,
 };
 use braidstream_log::{Disk, FakeDisk, FileName, LoadProgress, Loaded, Options, load};
 use braidstream_replication::codec::Reader;
@@ -130,30 +131,51 @@ fn whole(stack: &Stack) -> Outgoing {
 
 /// What `mend` makes of the stack, with or without a sound copy.
 fn mended(stack: &Stack, sound: Option<&Stack>) -> Items {
-    let holes = stack.find_holes().unwrap().expect("the damage has stayed");
-    let ranges = Vec::from_iter(holes.iter().map(Hole::range));
-    let excerpt = sound.map(|sound| {
-        let blocks = whole(sound).excerpt(&ranges, usize::MAX).unwrap().unwrap();
-        Excerpt { seqno: 3, blocks, accepts_loss: false }
-    });
-    let mut outgoing = whole(stack).mended((stack, holes), excerpt, 4, true).unwrap();
+    mended_from(stack, &Vec::from_iter(sound.map(|it| (it, 3))), sound.is_none()).unwrap()
+}
+
+fn holes(stack: &Stack) -> Vec<Hole> {
+    stack.find_holes().unwrap().expect("the damage has stayed")
+}
+
+/// Its pages are small, so that many start among a collection's rows.
+fn excerpt((other, seqno): (&Stack, u64), of: &[Hole]) -> Excerpt {
+    let [ranges, lacking] =
+        [of, &holes(other)].map(|it| Vec::from_iter(it.iter().map(Hole::range)));
+    let (mut blocks, mut from) = (Vec::new(), Some(OwnedName::default()));
+    while let Some(start) = &from {
+        let page = whole(other).excerpt((other, &lacking), &ranges, (start, 9_000)).unwrap();
+        blocks.extend(page.blocks);
+        from = page.next;
+    }
+    Excerpt { seqno, lacking, blocks: Box::new(blocks.into_iter().map(Ok)) }
+}
+
+/// The other copies are said to stand at these seqnos. `None` if it refuses.
+fn mended_from(stack: &Stack, others: &[(&Stack, u64)], accepts_loss: bool) -> Option<Items> {
+    let holes = holes(stack);
+    let excerpts = others.iter().map(|&other| excerpt(other, &holes)).collect();
+    let repair = Repair { holes, excerpts, accepts_loss };
+    let mut outgoing = whole(stack).mended(stack, repair, 4, true)?;
     let (mut items, mut has_more) = (Items::new(), true);
     while has_more {
         let (mut chunk, mut buffer) = (Vec::new(), Vec::new());
-        has_more = outgoing.next_chunk(&mut chunk, usize::MAX).unwrap();
+        has_more = outgoing.next_chunk(&mut chunk, usize::MAX).ok()?;
         let mut blocks = Reader(&chunk[b"BSP".len()..]);
         (0..5).for_each(|_| _ = blocks.varint());
         while let Ok(block) = blocks.bytes() {
             let Ok(Block::Data(entries)) = Block::read(block, &mut buffer) else { panic!() };
             let add = |entry: Entry| {
                 let item = items.entry(entry.key.to_vec()).or_default();
+                let last = item.last_key_value().map(|(subkey, _)| subkey.as_deref());
+                assert!(last < Some(entry.subkey) && entry.subkey.is_some() == last.is_some());
                 item.insert(entry.subkey.map(<[u8]>::to_vec), value_of(entry));
                 Ok(())
             };
             entries.try_for_each(add).unwrap();
         }
     }
-    items
+    Some(items)
 }
 
 /// Spoils stretches of sectors, most of them at an index or a footer. Returns them for each file.
@@ -233,6 +255,46 @@ fn bad_sectors_cost_only_the_keys_between_their_neighbours() {
         with_gaps > SPOILT_DISKS / 5 && kept > SPOILT_DISKS * 100,
         "{with_gaps} had gaps, {kept} were kept"
     );
+}
+
+#[test]
+fn three_damaged_copies_lose_only_what_none_of_them_can_supply() {
+    let stored = store();
+    let (mut lossless, mut joined) = (0, 0);
+    for seed in 0..SPOILT_DISKS / 4 {
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let [own, one, other] = [(); 3].map(|()| {
+            let disk = stored.disk.fork();
+            spoil(&disk, &stored, random);
+            open(&disk)
+        });
+        let others = [(&one, 3), (&other, 3)];
+        let left = mended_from(&own, &others, true).unwrap();
+        assert!(left.iter().all(|(key, item)| stored.items.get(key) == Some(item)), "seed {seed}");
+        let alone =
+            Items::from_iter([&own, &one, &other].into_iter().flat_map(|it| mended(it, None)));
+        assert!(alone.keys().all(|key| left.contains_key(key)), "seed {seed}");
+        joined += left.len() - alone.len();
+        if let Some(all) = mended_from(&own, &others, false) {
+            assert!(all == stored.items, "seed {seed}");
+            lossless += 1;
+        }
+    }
+    assert!(lossless > 0 && joined > 10, "{lossless} lost nothing, and {joined} keys were joined");
+}
+
+#[test]
+fn a_bad_block_that_is_newer_than_the_other_copy_costs_no_older_blocks_keys() {
+    let Stored { disk, files, mut items } = store();
+    let sound = open(&disk.fork());
+    let newest = &sound.runs()[0];
+    items.retain(|key, _| newest.find(key, None, key_hash(key, SEED)).is_none());
+    disk.set_unreadable(Some(files[2].0));
+    disk.add_unreadable_part(files[0].0, 0..4 * SECTOR_BYTES as u64);
+    let stack = open(&disk);
+    assert!(mended(&stack, None).len() < items.len());
+    assert!(mended_from(&stack, &[(&sound, 2)], false).is_none());
+    assert!(mended_from(&stack, &[(&sound, 2)], true).unwrap() == items);
 }
 
 /// Returns a disk on which the oldest run's first index block and the keys before it are unreadable.

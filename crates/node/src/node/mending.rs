@@ -1,6 +1,6 @@
 //! What an operator can do for a copy that a bad block has failed (rule D5).
 
-use braidstream_log::run::{Excerpt, Hole, Outgoing, Stack};
+use braidstream_log::run::{Outgoing, Repair, Stack};
 use braidstream_replication::{Epoch, PartitionId, Seqno};
 
 use super::Node;
@@ -23,28 +23,16 @@ impl<T: Table> Node<T> {
         Some(position)
     }
 
-    /// Starts to rebuild a failed active without its `holes`. Their keys are lost, unless there is
-    /// an excerpt, which comes with the epoch of its seqno. Returns whether it has started.
-    pub fn mend(
-        &mut self,
-        partition: PartitionId,
-        holes: Vec<Hole>,
-        excerpt: Option<(Epoch, Excerpt)>,
-    ) -> bool {
-        let is_usable = |(epoch, Excerpt { seqno, .. }): &(Epoch, Excerpt)| {
-            self.replicator.epoch_at(partition, *seqno) == Some(*epoch)
-                && holes.iter().all(|hole| hole.newest() <= *seqno)
-        };
-        if !self.replicator.copy_status(partition).state_failed
-            || !excerpt.as_ref().is_none_or(is_usable)
-        {
+    /// Starts to rebuild a failed active. Its log must lead through each excerpt's
+    /// record. Returns whether it has started.
+    pub fn mend(&mut self, partition: PartitionId, repair: Repair) -> bool {
+        if !self.replicator.copy_status(partition).state_failed {
             return false;
         }
         self.give_up(partition, usize::MAX);
-        let (policy, excerpt) = (RunPolicy::new(&self.settings), excerpt.map(|it| it.1));
-        let has_begun = self.replicator.begin_mending(partition, |table, seqno| {
-            table.mended(Mend { policy, holes, excerpt, seqno })
-        });
+        let policy = RunPolicy::new(&self.settings);
+        let has_begun = (self.replicator)
+            .begin_mending(partition, |table, seqno| table.mended(Mend { policy, repair, seqno }));
         self.review_gate(partition);
         has_begun
     }

@@ -31,7 +31,7 @@ mod user_edits;
 mod verify;
 mod watched;
 
-pub use braidstream_log::run::KeyRange;
+pub use braidstream_log::run::{DataBlock, KeyRange};
 
 pub use crate::admin::activity::{ClientActivity, HotKey, HotPartition, WorstDelays};
 pub use crate::admin::client::{Admin, OutcomeUnknown, Stream};
@@ -47,7 +47,7 @@ pub use crate::admin::node_status::{
 };
 pub use crate::admin::recover::Vouched;
 pub(crate) use crate::admin::request::DROPPED;
-pub use crate::admin::request::{Digest, Excerpt, Operation, Request, Response};
+pub use crate::admin::request::{Digest, ExcerptPage, Operation, Request, Response};
 pub(crate) use crate::admin::site::StandbyLag;
 pub use crate::admin::site::{SiteView, StandbyStatus};
 pub use crate::admin::token::{Founders, FoundingToken};

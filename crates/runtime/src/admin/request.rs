@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use braidstream_cluster::{Health, LineageId, Map, NodeInfo, Plan, Rebalance, SiteChange};
 use braidstream_control::{Forcing, Preparation, Remains, RequestError, Ticket};
-use braidstream_log::run::KeyRange;
+use braidstream_log::run::{KeyRange, OwnedName};
 use braidstream_replication::{Branch, Epoch, NodeId, PartitionId, Seqno};
 use serde::{Deserialize, Serialize};
 
@@ -71,12 +71,19 @@ pub enum Request {
     ResetClock { accepted_ms: Option<i64> },
     /// Reads this node's whole copy, and gives [`Response::Ranges`]: one for each bad block.
     BadRanges { partition: PartitionId },
-    /// Gives [`Response::Excerpt`].
-    Excerpt { partition: PartitionId, ranges: Vec<KeyRange> },
-    /// Gives [`Response::Done`]. It is a piece of an [`Excerpt`]'s JSON, which may not fit in one request.
+    /// Gives [`Response::Excerpt`]: a page of these ranges, without this copy's own bad blocks.
+    Excerpt {
+        partition: PartitionId,
+        ranges: Vec<KeyRange>,
+        lacking: Vec<KeyRange>,
+        from: Option<OwnedName>,
+    },
+    /// Gives [`Response::Done`]. It is a piece of a page's JSON, which may not fit in one request.
     StageExcerpt { offset: usize, piece: String },
+    /// Gives [`Response::Done`], once the staged page follows those with the `earlier` checksum.
+    KeepExcerpt { earlier: Option<u32>, checksum: u32 },
     /// Gives [`Response::Done`], once this failed active has replaced the bad blocks with these
-    /// ranges. Their keys come from the staged excerpt with this CRC-32C, or else are lost.
+    /// ranges. Their keys come from the pages with this checksum, or else are lost.
     /// Without `accepts_loss`, it refuses if any would be.
     Mend {
         partition: PartitionId,
@@ -142,7 +149,7 @@ pub enum Response {
     Digests(Vec<Digest>),
     Millis(i64),
     Ranges(Vec<KeyRange>),
-    Excerpt(Excerpt),
+    Excerpt(ExcerptPage),
     Site(Box<SiteView>),
     Branches(Vec<Option<Branch>>),
     Done,
@@ -156,12 +163,17 @@ pub struct Digest {
     pub digest: u64,
 }
 
-/// Some ranges of keys, as a copy had them at the record with this epoch and seqno.
+/// Part of an [excerpt](braidstream_log::run::Excerpt) of a copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Excerpt {
-    pub epoch: Epoch,
-    pub seqno: Seqno,
+pub struct ExcerptPage {
+    /// The copy's last committed one.
+    pub record: (Epoch, Seqno),
+    pub lacking: Vec<KeyRange>,
+    /// Where it starts, unless it is the first.
+    pub from: Option<OwnedName>,
     pub blocks: Vec<Vec<u8>>,
+    /// Where the next starts, unless it is the last.
+    pub next: Option<OwnedName>,
 }
 
 impl Request {
@@ -198,6 +210,7 @@ impl Request {
                     | Self::BadRanges { .. }
                     | Self::Excerpt { .. }
                     | Self::StageExcerpt { .. }
+                    | Self::KeepExcerpt { .. }
                     | Self::Found { dry_run: true }
                     | Self::ResetClock { accepted_ms: None }
             )

@@ -143,6 +143,7 @@ impl World {
             | Request::BadRanges { .. }
             | Request::Excerpt { .. }
             | Request::StageExcerpt { .. }
+            | Request::KeepExcerpt { .. }
             | Request::Mend { .. }
             | Request::Operate(_) => return None,
             Request::Mark { token, partitions } => {
