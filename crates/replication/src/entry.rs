@@ -16,6 +16,7 @@ const DELTA: u8 = 0x07;
 const CHECKPOINTED: u8 = 0x08;
 const RECEIPT: u8 = 0x09;
 const GONE_BACK: u8 = 0x0a;
+const COMMITTED_ALONE: u8 = 0x0b;
 
 /// One step in a copy's life, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +43,8 @@ pub enum Entry<'a> {
     /// Follows the end of a snapshot whose chunks the host has [kept](crate::State::keeps_chunk), and
     /// says where. The host replays it.
     Receipt(&'a [u8]),
+    /// A mending commits the records after the first seqno, and up to the second, with no majority.
+    CommittedAlone(Seqno, Seqno),
 }
 
 impl<'a> Entry<'a> {
@@ -60,6 +63,7 @@ impl<'a> Entry<'a> {
                 put(DELTA, Body(&[since, to], &history.to_bytes()));
             }
             Self::Receipt(receipt) => put(RECEIPT, Body(&[], receipt)),
+            Self::CommittedAlone(after, last) => put(COMMITTED_ALONE, Body(&[after, last], &[])),
             Self::Checkpointed => put(CHECKPOINTED, Body(&[], &[])),
         }
     }
@@ -104,6 +108,7 @@ impl<'a> Entry<'a> {
                 Self::Delta { since, to, history: History::read(&mut reader)? }
             }
             RECEIPT => Self::Receipt(reader.rest()),
+            COMMITTED_ALONE => Self::CommittedAlone(reader.varint()?, reader.varint()?),
             CHECKPOINTED => Self::Checkpointed,
             kind => Self::Data(Data::read(kind, reader.rest())?),
         };

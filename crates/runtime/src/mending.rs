@@ -76,7 +76,9 @@ impl StagedExcerpts {
             begun.as_ref().map_or(page.from.is_none(), |(it, _)| it.record == page.record),
             "that copy has changed meanwhile"
         );
-        let mut blocks = begun.map_or_else(Vec::new, |(_, blocks)| blocks);
+        let (keys, mut blocks) =
+            begun.map(|(it, blocks)| (it.partial_keys, blocks)).unwrap_or_default();
+        page.partial_keys.extend(keys);
         for block in std::mem::take(&mut page.blocks) {
             blocks.push(Arc::new(file.append(&block)?));
         }
@@ -97,7 +99,8 @@ impl StagedExcerpts {
         Ok(Vec::from_iter(complete.map(|(last, blocks)| {
             let ((epoch, seqno), lacking) = (last.record, last.lacking.clone());
             let blocks = Box::new(blocks.clone().into_iter().map(read));
-            (epoch, run::Excerpt { seqno, lacking, blocks })
+            let partial_keys = last.partial_keys.clone();
+            (epoch, run::Excerpt { seqno, lacking, partial_keys, blocks })
         })))
     }
 
@@ -126,8 +129,9 @@ impl<T: Table> Mender<'_, T> {
         let whole = whole.context("a change to its copy needed a bad block")?;
         let read = move || {
             let start = (&from.clone().unwrap_or_default(), PAGE_BYTES);
-            let run::Page { blocks, next } = whole.excerpt((&stack, &lacking), &ranges, start)?;
-            Ok(ExcerptPage { record, lacking, from, blocks, next })
+            let run::Page { blocks, partial_keys, next } =
+                whole.excerpt((&stack, &lacking), &ranges, start)?;
+            Ok(ExcerptPage { record, lacking, from, blocks, partial_keys, next })
         };
         spawn_blocking(read).await?
     }

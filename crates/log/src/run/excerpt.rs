@@ -9,7 +9,7 @@ use std::io;
 use braidstream_replication::Seqno;
 
 use super::holes::{Head, Hole, KeyRange, do_all_lack, judge};
-use super::{BadBlock, DataBlock, Entry, MergedRun, Stack, is_data};
+use super::{BadBlock, DataBlock, Entry, MergedRun, RunWriter, Stack, is_data};
 
 /// A key, and one of its rows or else its head.
 pub type OwnedName = (Vec<u8>, Option<Vec<u8>>);
@@ -19,11 +19,14 @@ pub struct Excerpt {
     pub seqno: Seqno,
     /// That copy's own bad blocks.
     pub lacking: Vec<KeyRange>,
+    /// Of the keys that it has, only these may have rows there.
+    pub partial_keys: Vec<Vec<u8>>,
     pub blocks: Box<dyn Iterator<Item = io::Result<Vec<u8>>> + Send>,
 }
 
 pub struct Page {
     pub blocks: Vec<Vec<u8>>,
+    pub partial_keys: Vec<Vec<u8>>,
     /// Where the next one starts, if there is one.
     pub next: Option<OwnedName>,
 }
@@ -52,22 +55,23 @@ pub(super) fn page(
             || !ranges.iter().any(|range| range.overlaps(start, end))
             || holes.iter().any(|hole| hole.is(run, block))
     });
-    let (mut page, mut taken) = (Page { blocks: Vec::new(), next: None }, 0);
+    let (mut blocks, mut partial_keys, mut next, mut taken) = (Vec::new(), Vec::new(), None, 0);
     let mut current: Option<(Vec<u8>, Head)> = None;
-    let mut take_blocks = |writer: &mut super::RunWriter| {
-        let blocks = std::iter::from_fn(|| writer.take_block()).filter(|it| is_data(it));
-        page.blocks.extend(blocks);
+    let mut take_blocks = |writer: &mut RunWriter| {
+        blocks.extend(std::iter::from_fn(|| writer.take_block()).filter(|it| is_data(it)));
     };
     while merge.peek()?.is_some() {
         let runs_used = merge.runs_used();
         let entry = merge.peek()?.expect("it has one");
         if entry.key >= from.0 && ranges.iter().any(|it| it.has(entry.name())) {
             if taken >= bytes && entry.name() > from {
-                page.next = Some((entry.key.to_vec(), entry.subkey.map(Vec::from)));
+                next = Some((entry.key.to_vec(), entry.subkey.map(Vec::from)));
                 break;
             }
             if current.as_ref().is_none_or(|(key, _)| key != entry.key) {
-                let (head, _) = judge((stack, &holes), (entry, runs_used), true);
+                let (head, own_holes) = judge((stack, &holes), (entry, runs_used), true);
+                let is_partial = head != Head::LostWithRows && !own_holes.is_empty();
+                partial_keys.extend(is_partial.then(|| entry.key.to_vec()));
                 if head == Head::Lost {
                     let (subkey, deadline) = (None, None);
                     writer.push(&Entry { subkey, deadline, kind: 0, value: &[], ..entry });
@@ -89,7 +93,7 @@ pub(super) fn page(
     }
     writer.finish();
     take_blocks(&mut writer);
-    Ok(page)
+    Ok(Page { blocks, partial_keys, next })
 }
 
 /// Goes through an excerpt's entries.

@@ -96,7 +96,7 @@ impl Mending {
         let source =
             self.sources.iter().find(|it| it.has(name) && (is_new_key || name.1.is_some()));
         if let Some(entry) = source.and_then(|it| entry_of(it.index)).filter(|it| it.kind != 0) {
-            writer.push(&entry);
+            writer.push(&Entry { existed: false, ..entry });
         }
         let is_own_done = entry_of(None).is_some();
         let done =
@@ -126,13 +126,18 @@ impl Mending {
         let mut value = first.map(|it| it.0).filter(|_| own.has_head);
         let mut sources = Vec::from_iter((head != Head::LostWithRows).then_some(own));
         for (index, spares) in self.spares.iter().enumerate() {
-            let Excerpt { seqno, lacking, .. } = &spares.excerpt;
+            let Excerpt { seqno, lacking, partial_keys, .. } = &spares.excerpt;
             match spares.entry().filter(|it| it.name() == (key, None)) {
                 _ if *seqno < last_change => {}
                 Some(entry) => {
                     let has_head = entry.kind != 0;
                     value = value.or(Some(entry).filter(|_| has_head));
-                    sources.push(Source { index: Some(index), has_head, lacking: lacking.clone() });
+                    let lacking = if partial_keys.iter().any(|it| it == key) {
+                        lacking.clone()
+                    } else {
+                        Vec::new()
+                    };
+                    sources.push(Source { index: Some(index), has_head, lacking });
                 }
                 None if head == Head::Known || lacking.iter().any(|it| it.spans((key, None))) => {}
                 None => return Some(Vec::new()),

@@ -142,13 +142,15 @@ fn holes(stack: &Stack) -> Vec<Hole> {
 fn excerpt((other, seqno): (&Stack, u64), of: &[Hole]) -> Excerpt {
     let [ranges, lacking] =
         [of, &holes(other)].map(|it| Vec::from_iter(it.iter().map(Hole::range)));
-    let (mut blocks, mut from) = (Vec::new(), Some(OwnedName::default()));
+    let (mut blocks, mut partial_keys, mut from) =
+        (Vec::new(), Vec::new(), Some(OwnedName::default()));
     while let Some(start) = &from {
         let page = whole(other).excerpt((other, &lacking), &ranges, (start, 9_000)).unwrap();
         blocks.extend(page.blocks);
+        partial_keys.extend(page.partial_keys);
         from = page.next;
     }
-    Excerpt { seqno, lacking, blocks: Box::new(blocks.into_iter().map(Ok)) }
+    Excerpt { seqno, lacking, partial_keys, blocks: Box::new(blocks.into_iter().map(Ok)) }
 }
 
 /// The other copies are said to stand at these seqnos. `None` if it refuses.

@@ -102,7 +102,7 @@ impl<S: State> Replicator<S> {
 
     fn roll_back(&mut self, partition: PartitionId, to: Seqno) {
         let copy = &mut self.copies[usize::from(partition)];
-        let log = &mut copy.stored.log;
+        let (agreed, log) = (copy.stored.agreed_commit(), &mut copy.stored.log);
         let (from, commit) = (log.last(), log.commit());
         if to >= from {
             return;
@@ -112,7 +112,7 @@ impl<S: State> Replicator<S> {
             self.events.push_back(Event::RolledBack { partition, from, to });
             return self.open_stream(partition);
         }
-        let discarded = log.history().last_epoch() < copy.assignment.forced_epoch;
+        let discarded = agreed <= to || log.history().last_epoch() < copy.assignment.forced_epoch;
         copy.diverged_in = (!discarded).then_some(copy.assignment.epoch);
         self.events.push_back(Event::Diverged { partition, commit, shared: to, discarded });
         if discarded {

@@ -1,7 +1,7 @@
 //! A failed active replaces its state with one that it has mended (rule D5).
 //!
 //! The new state may lack keys, so it takes the next seqno. Every other copy is then behind, and
-//! needs a whole snapshot.
+//! needs a whole snapshot. If they elect another instead, this copy starts again empty.
 
 use super::Replicator;
 use super::journaling::AfterSync;
@@ -31,8 +31,10 @@ impl<S: State> Replicator<S> {
         let (Role::Active(active), true) = (&mut copy.role, copy.stored.state_failed) else {
             return false;
         };
-        let log = &mut copy.stored.log;
+        let (agreed, log) = (copy.stored.agreed_commit(), &mut copy.stored.log);
         let (to, history) = (log.last() + 1, log.history().clone());
+        copy.stored.committed_alone = (agreed, to);
+        self.journal.append(partition, &Entry::CommittedAlone(agreed, to));
         (active.branch, active.is_unconfirmed) = (log.last(), true);
         log.commit_to(log.last());
         log.apply();

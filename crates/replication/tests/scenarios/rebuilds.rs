@@ -90,11 +90,41 @@ fn elect_without_a_failed_active(is_mending: bool) -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_active_that_dies_while_it_mends_rejoins() {
-    elect_without_a_failed_active(false).settle();
-    let mut cluster = elect_without_a_failed_active(true);
-    let stays_out = cluster.node(0).divergences > 0 && !cluster.progress(0).in_step.contains(&0);
-    assert!(!stays_out, "known bug: it has committed its log without a majority");
-    cluster.settle();
+    for is_mending in [false, true] {
+        let mut cluster = elect_without_a_failed_active(is_mending);
+        cluster.settle();
+        assert_eq!(cluster.text(0, 0), "seat=cy");
+    }
+}
+
+/// Node 0 has mended itself, and written a checkpoint, but no other copy has heard of it.
+fn mended_alone() -> Cluster {
+    let mut cluster = with_a_sold_seat();
+    [1, 2].into_iter().for_each(|node| cluster.cut(0, node));
+    let active = &mut cluster.node(0).replicator;
+    active.handle_state_failed(0);
+    assert!(active.begin_mending(0, |state, _| state.snapshot(0)));
+    cluster.run_until(|it| !it.on(0).is_mending(0));
+    cluster.node(0).replicator.handle_state_rebuilt(0);
+    cluster.node(0).checkpoint();
+    assert_eq!(cluster.on(0).commit(0), cluster.on(1).commit(0) + 1);
+    cluster
+}
+
+#[test]
+fn a_mended_copy_gives_way_only_to_an_active_that_has_not_failed() {
+    for has_failed in [false, true] {
+        let mut cluster = mended_alone();
+        cluster.crash(0);
+        let active = cluster.elect(0, &[1, 2]);
+        cluster.settle();
+        if has_failed {
+            fail(&mut cluster, active);
+        }
+        cluster.restart(0);
+        cluster.run(1_000);
+        assert_eq!(cluster.text(0, 0), "seat=ada");
+        assert_eq!(cluster.progress(0).in_step.contains(&0), !has_failed);
+    }
 }

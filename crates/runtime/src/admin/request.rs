@@ -172,6 +172,7 @@ pub struct ExcerptPage {
     /// Where it starts, unless it is the first.
     pub from: Option<OwnedName>,
     pub blocks: Vec<Vec<u8>>,
+    pub partial_keys: Vec<Vec<u8>>,
     /// Where the next starts, unless it is the last.
     pub next: Option<OwnedName>,
 }

@@ -72,6 +72,7 @@ impl Outline {
             }
             Entry::Damaged
             | Entry::GoneBack
+            | Entry::CommittedAlone(..)
             | Entry::Repaired
             | Entry::Checkpointed
             | Entry::Receipt(_) => {}
