@@ -66,7 +66,7 @@ The simulator's copies have no standing, so it takes no fallback, but for [one a
 
 ## What is left
 
-- A gap costs the older keys in its range too, unless another copy supplies them, and `mend` fetches at most 24 MiB. That is about the share of the partition that the gap has of its run.
+- A gap costs the older keys in its range too, unless another copy supplies them. That is about the share of the partition that the gap has of its run.
   On a node with many partitions, some small runs' indexes do not fit in the manifest. No rule can do better without another copy of the index.
 - Without an outline, a bad footer or entry with a bad duplicate still costs the copy. There is none at the first start on an older folder, for a run that has just arrived from a peer, on a disk with no room for it, or for entries of over 2 KiB.
 - Two bad sectors in a layer without a run cost the records that they touch, as in the log. A forced election [keeps the rest](bugs/k01-080-damage-costs-later-writes.md).

@@ -494,3 +494,4 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 | A `promote` that finds its site selling counts as the operator's last word. | Stricter. It had hidden [a double sale](bugs/new-last-promotion-is-outranked.md). |
 | The new step that ends a site's blindness does not count as opening that site. | It opens nothing. As an opening it made the checks forget a recovery just before it (seed 19815). |
 | The operator knows the advice about a third site, and promotes. | Seed 11313 failed since the operator could not read that error. The advice must still lead to one seller. |
+`a_copy_supplies_a_hash_of_25_mib` was an expected failure. An excerpt now comes in pages, so it counts the 100 rows in those.

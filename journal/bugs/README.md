@@ -64,7 +64,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Disks and damaged copies
 
-- If a partition's only current copy has a bad block that the other copies need, the partition waits for [an operator](../../docs/recovery.md#bad-blocks). `mend` fetches at most 24 MiB, and cannot mend two copies with bad blocks in one collection if one has lost its head. If the active dies while it mends, its folder may have to be emptied. [More](../bad-blocks.md)
+- If a partition's only current copy has a bad block that the other copies need, the partition waits for [an operator](../../docs/recovery.md#bad-blocks). [More](../bad-blocks.md)
 - A node that returns with a smaller disk or a lower `data_limit` may have no room for a copy. If no other node has room either, and another copy then fails for a second, the node takes the copy all the same, and refuses writes with `OOM`. [More](new-passing-stall-fills-node.md)
 - If syncs stall for seconds while a node restarts without room for one of its copies, its partitions can refuse growth with `OOM` for some seconds. [More](new-return-brings-passing-oom.md)
 - A script that draws hundreds of random members, one by one, from a collection on disk can reach its time limit. [More](../reads-from-disk.md)

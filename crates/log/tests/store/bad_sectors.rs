@@ -259,30 +259,54 @@ fn bad_sectors_cost_only_the_keys_between_their_neighbours() {
     );
 }
 
+/// Mends the first disk's copy from the others. Returns how many keys no copy has whole by itself, and
+/// whether it would mend without an operator's word.
+fn join(stored: &Stored, disks: [FakeDisk; 3], seed: u64) -> (usize, bool) {
+    let stacks = disks.each_ref().map(open);
+    let others = [(&stacks[1], 3), (&stacks[2], 3)];
+    let left = mended_from(&stacks[0], &others, true).unwrap();
+    assert!(left.iter().all(|(key, item)| stored.items.get(key) == Some(item)), "seed {seed}");
+    let alone = Items::from_iter(stacks.iter().flat_map(|it| mended(it, None)));
+    assert!(alone.keys().all(|key| left.contains_key(key)), "seed {seed}");
+    let all = mended_from(&stacks[0], &others, false);
+    assert!(all.as_ref().is_none_or(|it| *it == stored.items), "seed {seed}");
+    (left.len() - alone.len(), all.is_some())
+}
+
 #[test]
 fn three_damaged_copies_lose_only_what_none_of_them_can_supply() {
     let stored = store();
-    let (mut lossless, mut joined) = (0, 0);
+    for seed in 0..SPOILT_DISKS / 8 {
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let disks = [(); 3].map(|()| stored.disk.fork());
+        disks.iter().for_each(|disk| drop(spoil(disk, &stored, random)));
+        join(&stored, disks, seed);
+    }
+}
+
+#[test]
+fn a_collection_is_put_together_from_copies_that_each_lack_some_of_it() {
+    let (stored, mut joined, mut lossless) = (store(), 0, 0);
+    let sound = open(&stored.disk.fork());
     for seed in 0..SPOILT_DISKS / 4 {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
-        let [own, one, other] = [(); 3].map(|()| {
-            let disk = stored.disk.fork();
-            spoil(&disk, &stored, random);
-            open(&disk)
-        });
-        let others = [(&one, 3), (&other, 3)];
-        let left = mended_from(&own, &others, true).unwrap();
-        assert!(left.iter().all(|(key, item)| stored.items.get(key) == Some(item)), "seed {seed}");
-        let alone =
-            Items::from_iter([&own, &one, &other].into_iter().flat_map(|it| mended(it, None)));
-        assert!(alone.keys().all(|key| left.contains_key(key)), "seed {seed}");
-        joined += left.len() - alone.len();
-        if let Some(all) = mended_from(&own, &others, false) {
-            assert!(all == stored.items, "seed {seed}");
-            lossless += 1;
+        let key = key(50 + 97 * random.random_range(0..KEYS / 97));
+        let mut blocks = Vec::new();
+        for (run, (name, bytes)) in sound.runs().iter().rev().zip(&stored.files) {
+            let head = run.find(&key, None, key_hash(&key, SEED));
+            let own = places(bytes, b"BSR\x01").into_iter().enumerate();
+            let own = own.filter(|&(block, _)| Some(block) == head || run.line(block).key == key);
+            blocks.extend(own.map(|(_, at)| (*name, at + 5)));
         }
+        let disks = [(); 3].map(|()| stored.disk.fork());
+        for disk in disks.iter().chain(&disks) {
+            let &(name, at) = blocks.choose(random).unwrap();
+            disk.edit(name, |bytes| bytes[at] = bytes[at].wrapping_add(1));
+        }
+        let (keys, is_lossless) = join(&stored, disks, seed);
+        (joined, lossless) = (joined + keys, lossless + u64::from(is_lossless));
     }
-    assert!(lossless > 0 && joined > 10, "{lossless} lost nothing, and {joined} keys were joined");
+    assert!(joined > 10 && lossless > 10, "{joined} keys were joined, {lossless} lost nothing");
 }
 
 #[test]

@@ -103,6 +103,7 @@ fn mended_alone() -> Cluster {
     let mut cluster = with_a_sold_seat();
     [1, 2].into_iter().for_each(|node| cluster.cut(0, node));
     let active = &mut cluster.node(0).replicator;
+    active.state_mut(0).gives_receipts = true;
     active.handle_state_failed(0);
     assert!(active.begin_mending(0, |state, _| state.snapshot(0)));
     cluster.run_until(|it| !it.on(0).is_mending(0));

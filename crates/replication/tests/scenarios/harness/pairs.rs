@@ -22,6 +22,8 @@ pub struct Pairs {
     pub last_change: Arc<AtomicU64>,
     purged: Seqno,
     pub refuses_chunks: bool,
+    /// It acts as if the host kept its chunks, so only a checkpoint can be loaded afterwards.
+    pub gives_receipts: bool,
     /// What it says that it takes.
     pub memory_bytes: u64,
     pub lacks_memory: bool,
@@ -113,6 +115,14 @@ impl State for Pairs {
         let newer = self.items.iter().filter(|(_, (seqno, _))| *seqno > since);
         let items = newer.map(|(key, (seqno, value))| (*seqno, format!("{key}={value}")));
         Frozen { since, ready_at: NOW.get() + self.freeze_time, items: items.collect() }
+    }
+
+    fn empty(&self) -> Self {
+        Self { gives_receipts: self.gives_receipts, ..Self::default() }
+    }
+
+    fn receipt(&self, _: Seqno) -> Result<Option<Vec<u8>>, Malformed> {
+        Ok(self.gives_receipts.then(Vec::new))
     }
 
     fn fork(&self) -> Self {
