@@ -25,7 +25,9 @@ const LATE_RELEASE_AFTER: Millis = 3_000;
 const BUSY_BYTES: u64 = 16 * MIB;
 const BUSY_SPAN: Millis = 3_000;
 
-/// In sixteenths of the limit: from where tables evict what is cheap to lose, and from where anything
+/// In sixteenths of the limit, the least that the tables' [allowance](Memory::allowance) falls to.
+const LEAST_ALLOWANCE: u64 = 12;
+/// In sixteenths of the allowance: from where tables evict what is cheap to lose, and from where anything
 /// else. Next a checkpoint is hurried, and last, snapshots wait to begin.
 const EVICT_AT: u64 = 8;
 const EVICT_ALL_AT: u64 = 10;
@@ -241,7 +243,7 @@ impl Memory {
     /// How urgently a round is needed. Writers are slowed only for one that will free much.
     pub fn debt(&self, usage: Usage, store: &Stats) -> Debt {
         let (held_beside, writable) = self.beside_snapshots(usage);
-        let marks = DEBT_AT.map(|sixteenths| self.limit / 16 * sixteenths);
+        let marks = DEBT_AT.map(|sixteenths| self.mark(sixteenths));
         let braking = if self.is_much(writable) { held_beside } else { 0 };
         let round_bytes = if self.is_at_ceiling() { 0 } else { store.round_bytes };
         Debt::of(self.held(usage), &marks[..2])
@@ -284,15 +286,27 @@ impl Memory {
         usage.memory_bytes + if self.can_evict { usage.tombstone_bytes } else { 0 }
     }
 
+    /// What the tables can hold beside the smallest block cache, before the process reaches its ceiling.
+    /// That is their limit, unless a compaction has left much waste.
+    fn allowance(&self) -> u64 {
+        let (ceiling, sixteenth) = (resident_ceiling(self.limit), self.limit / 16);
+        let room = ceiling.saturating_sub(self.unavoidable + sixteenth);
+        room.clamp(sixteenth * LEAST_ALLOWANCE, self.limit)
+    }
+
+    fn mark(&self, sixteenths: u64) -> u64 {
+        self.allowance() / 16 * sixteenths
+    }
+
     fn has_reached(&self, sixteenths: u64, usage: Usage) -> bool {
-        self.can_evict && self.held(usage) >= self.limit / 16 * sixteenths
+        self.can_evict && self.held(usage) >= self.mark(sixteenths)
     }
 
     pub fn eviction(&self, usage: Usage) -> Option<Eviction> {
         // A checkpoint soon frees what is unwritten, so that alone pushes out no key that will be missed.
         let written = self.held(usage).saturating_sub(usage.unwritten_bytes);
         let is_short = self.has_reached(EVICT_ALL_AT, usage) && !usage.has_cheap_evictions;
-        let has_written = |sixteenths| is_short && written >= self.limit / 16 * sixteenths;
+        let has_written = |sixteenths| is_short && written >= self.mark(sixteenths);
         let is_stuck = self.can_evict && (self.is_stuck_crowded || self.is_at_ceiling());
         if is_stuck || has_written(EVICT_ALL_AT) {
             Some(Eviction::All)
@@ -306,7 +320,7 @@ impl Memory {
     /// See [`Pressure::eviction_rest`](crate::messages::Pressure::eviction_rest). A round makes much
     /// evictable at once, but it need go only as fast as the memory is wanted again.
     pub fn eviction_rest(&self, usage: Usage) -> u8 {
-        let room = (self.limit / 16 * HOLD_SNAPSHOTS_AT).saturating_sub(self.held(usage));
+        let room = self.mark(HOLD_SNAPSHOTS_AT).saturating_sub(self.held(usage));
         let is_paced = self.eviction(usage).is_some() && !self.is_at_ceiling();
         if is_paced { (room / (self.limit / ROOM_PER_REST).max(1)) as u8 } else { 0 }
     }
@@ -315,7 +329,7 @@ impl Memory {
         let mark = match usage.unwritten_bytes {
             // What the last round has written may yet make room.
             _ if usage.has_cheap_evictions => HOLD_SNAPSHOTS_AT,
-            unwritten if unwritten < self.limit / 16 * LEAST_ROUND => LATE_CHECKPOINT_AT,
+            unwritten if unwritten < self.mark(LEAST_ROUND) => LATE_CHECKPOINT_AT,
             _ => CHECKPOINT_AT,
         };
         self.has_reached(mark, usage) || usage.unwritten_bytes > store.round_bytes
@@ -329,7 +343,7 @@ impl Memory {
     /// The block cache's size, if that must change. It moves in steps, since a change takes all its locks.
     pub fn new_cache_bytes(&mut self, usage: Usage, arriving_bytes: u64) -> Option<u64> {
         let sixteenth = (self.limit / 16).max(1);
-        let left = TABLES_AND_CACHE
+        let left = (self.mark(TABLES_AND_CACHE) / sixteenth)
             .saturating_sub((self.held(usage) + arriving_bytes).div_ceil(sixteenth));
         let bytes = sixteenth
             * if self.resident >= self.usual_resident().saturating_add(BUFFER_BYTES / 2) {
@@ -495,6 +509,28 @@ mod tests {
         assert_eq!(compactions(13 * GIB, 7 * GIB, 3_600_000, 3_600_100), 1, "after deletions");
         assert_eq!(compactions(12 * GIB, 7 * GIB, 3_600_100, 3_600_200), 0);
         assert_eq!(compactions(13 * GIB, 8 * GIB, 3_600_200, 3_600_260), 1, "it is there anew");
+    }
+
+    /// Writes come steadily, and a round with its evictions frees what came before it, over 4 s.
+    #[test]
+    fn the_tables_leave_room_for_waste_that_no_compaction_removes() {
+        const INDEX_BYTES: u64 = 600 * MIB;
+        for waste in [900, 1_200, 1_500].map(|it| it * MIB) {
+            let (mut memory, mut held) = (Memory::new(2 * GIB, u64::MAX, true), INDEX_BYTES);
+            let (store, mut round_ends) = (Stats { round_bytes: GIB, ..Stats::default() }, 0);
+            for now in (0..120_000).step_by(100) {
+                let usage = Usage { unwritten_bytes: held - INDEX_BYTES, ..data(held) };
+                // The waste comes with the first round.
+                memory.note_resident(held + if round_ends > 0 { waste } else { 0 }, usage, now);
+                memory.review(usage, &store, now);
+                assert!(now < 60_000 || memory.fullness == Fullness::HasRoom, "{waste}, {now}");
+                if now >= round_ends && memory.wants_checkpoint(usage, &store) {
+                    round_ends = now + 4_000;
+                }
+                held += 10 * MIB;
+                held -= if now < round_ends { 15 * MIB } else { 0 };
+            }
+        }
     }
 
     #[test]

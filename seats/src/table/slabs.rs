@@ -20,8 +20,9 @@ const SIZE_STEP: usize = 16;
 const SIZES: usize = 32;
 /// Slabs would hide a use after free from the sanitizer.
 pub const MAX_BLOCK_BYTES: usize = if cfg!(address_sanitizer) { 0 } else { SIZES * SIZE_STEP };
-/// From 512 KiB on, mimalloc gives a block pages of its own, which it can return when that is freed.
-const SLAB_BYTES: usize = 636 << 10;
+/// mimalloc gives so large a block slices of its own, which it can return when that is freed. It adds
+/// up to 4 KiB, so this fills eight. From 512 KiB on it would always add a whole slice of 64 KiB.
+const SLAB_BYTES: usize = 508 << 10;
 const SLAB_LAYOUT: Layout = match Layout::from_size_align(SLAB_BYTES, 64) {
     Ok(layout) => layout,
     Err(_) => panic!("it is small"),
@@ -364,6 +365,7 @@ impl Drop for HeldBlocks {
 
 #[cfg(all(test, not(address_sanitizer)))]
 mod tests {
+    use std::alloc::GlobalAlloc;
     use std::collections::HashSet;
 
     use rand::seq::SliceRandom;
@@ -406,6 +408,19 @@ mod tests {
 
     fn is_listed(slab: Slab) -> bool {
         POOLS[usize::from(slab.size)].lock().reusable.contains(&slab)
+    }
+
+    /// In huge pages, what lies between two slabs is resident too.
+    #[test]
+    fn the_nodes_allocator_leaves_little_between_slabs() {
+        use braidstream_runtime::memory::Allocator;
+        // SAFETY: the layout is not empty.
+        let mut starts = [(); 64].map(|()| unsafe { Allocator.alloc(SLAB_LAYOUT) });
+        starts.sort();
+        let stride = starts.array_windows().map(|[a, b]| b.addr() - a.addr()).min().unwrap();
+        // SAFETY: each was allocated like this.
+        starts.into_iter().for_each(|start| unsafe { Allocator.dealloc(start, SLAB_LAYOUT) });
+        assert!(stride - SLAB_BYTES < SLAB_BYTES / 50, "{stride}");
     }
 
     #[test]

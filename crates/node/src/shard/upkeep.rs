@@ -35,6 +35,7 @@ const TURNS: [[Kind; 4]; 4] = {
 #[derive(Default)]
 pub(super) struct Upkeep {
     turn: usize,
+    has_just_evicted: bool,
     /// The slots whose next task has yet to have its turn.
     pub with_tasks: VecDeque<usize>,
     /// The slot of each queued task that is a checkpoint's.
@@ -72,9 +73,7 @@ impl<T: Table> Shard<T> {
                 Kind::Task => self.next_task(),
                 Kind::AwaitedTask => self.next_awaited_task(),
                 Kind::Expiry => self.next_expiry(),
-                Kind::EvictionOrCompaction => {
-                    self.next_eviction().or_else(|| self.next_compaction())
-                }
+                Kind::EvictionOrCompaction => self.next_eviction_or_compaction(),
             }?;
             Some(Next::Job(self.begin_upkeep(index, work)))
         })
@@ -96,6 +95,16 @@ impl<T: Table> Shard<T> {
         };
         let index = self.expiry.next(self.millis(), pressure.is_memory_short, readiness)?;
         Some((index, Work::Expire))
+    }
+
+    /// They take turns. Under load eviction never ends, and only a compaction shrinks the process.
+    fn next_eviction_or_compaction(&mut self) -> Option<(usize, Work<T>)> {
+        let next = match self.upkeep.has_just_evicted {
+            true => self.next_compaction().or_else(|| self.next_eviction()),
+            false => self.next_eviction().or_else(|| self.next_compaction()),
+        };
+        self.upkeep.has_just_evicted = matches!(next, Some((_, Work::Evict(_))));
+        next
     }
 
     fn next_compaction(&mut self) -> Option<(usize, Work<T>)> {

@@ -74,3 +74,26 @@ fn eviction_rests_between_its_steps_until_memory_is_short() {
     assert_eq!(steps_from(10, 9, Vec::new()), (1, 20));
     assert_eq!(steps_from(11, 0, Vec::new()).0, 6);
 }
+
+#[test]
+fn a_compaction_does_not_wait_for_eviction_to_end() {
+    let (mut shard, settings) = (shard(), Settings::default());
+    let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+    let load = |partition| {
+        let table = Box::new(ColdClock { stack: Stack::default(), reads: Reads::default() });
+        (partition, Order::Load { table, has_failed: false }, 0..0)
+    };
+    let pressure = Pressure { eviction: Some(All), compaction: 1, ..Pressure::default() };
+    let tasks = Tasks { orders: vec![load(ACTIVE), load(REPLICA)], pressure, ..Tasks::default() };
+    let mut host = Host { input: Some(ShardInput::Tasks(tasks)), ..Host::default() };
+    let mut steps = String::new();
+    while let Some(job) = shard.next_job(0, &mut host) {
+        match job.work {
+            Work::Evict(_) => steps.push('e'),
+            Work::Compact => steps.push('c'),
+            _ => {}
+        }
+        shard.finish(job.run(&mut workspace), 0, None);
+    }
+    assert!(steps.starts_with("ecece"), "{steps}");
+}
