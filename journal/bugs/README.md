@@ -96,7 +96,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
 - Offered three times its rate, or a million resent requests, nodes of two cores kept 52 to 60% of it, and a slot had no write for up to 6 s. It has no test. [More](../real-holds.md#other-loads)
 - In an overload, a healthy node can be called slow for its checkpoints, and lose all its actives. [More](k25-080-slow-verdict-takes-all-actives.md)
-- A node whose process is at its memory ceiling can refuse writes for most of a minute. It has no test. [More](new-writes-are-refused-at-the-ceiling.md)
 - Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fall behind, and a slow verdict follows. It has no test. [More](new-flat-out-sale-has-errors.md)
 - With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
