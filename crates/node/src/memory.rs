@@ -511,24 +511,23 @@ mod tests {
         assert_eq!(compactions(13 * GIB, 8 * GIB, 3_600_200, 3_600_260), 1, "it is there anew");
     }
 
-    /// Writes come steadily, and a round with its evictions frees what came before it, over 4 s.
+    /// Writes take 100 MiB a second. A round takes 2 s, and then frees what came before it.
     #[test]
     fn the_tables_leave_room_for_waste_that_no_compaction_removes() {
         const INDEX_BYTES: u64 = 600 * MIB;
-        for waste in [900, 1_200, 1_500].map(|it| it * MIB) {
-            let (mut memory, mut held) = (Memory::new(2 * GIB, u64::MAX, true), INDEX_BYTES);
-            let (store, mut round_ends) = (Stats { round_bytes: GIB, ..Stats::default() }, 0);
+        for waste in [900, 1_400, 1_600].map(|it| it * MIB) {
+            let (mut memory, mut unwritten_bytes) = (Memory::new(2 * GIB, u64::MAX, true), 0);
+            let (store, mut round) = (Stats { round_bytes: 2 * GIB, ..Stats::default() }, None);
             for now in (0..120_000).step_by(100) {
-                let usage = Usage { unwritten_bytes: held - INDEX_BYTES, ..data(held) };
-                // The waste comes with the first round.
-                memory.note_resident(held + if round_ends > 0 { waste } else { 0 }, usage, now);
+                let usage = Usage { unwritten_bytes, ..data(INDEX_BYTES + unwritten_bytes) };
+                memory.note_resident(usage.memory_bytes + waste, usage, now);
                 memory.review(usage, &store, now);
-                assert!(now < 60_000 || memory.fullness == Fullness::HasRoom, "{waste}, {now}");
-                if now >= round_ends && memory.wants_checkpoint(usage, &store) {
-                    round_ends = now + 4_000;
+                assert_eq!(memory.fullness, Fullness::HasRoom, "{} MiB, {now} ms", waste / MIB);
+                if memory.wants_checkpoint(usage, &store) {
+                    round.get_or_insert((now + 2_000, unwritten_bytes));
                 }
-                held += 10 * MIB;
-                held -= if now < round_ends { 15 * MIB } else { 0 };
+                unwritten_bytes += 10 * MIB;
+                unwritten_bytes -= round.take_if(|(end, _)| now >= *end).map_or(0, |it| it.1);
             }
         }
     }
