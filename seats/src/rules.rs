@@ -14,6 +14,7 @@ use braidstream_node::ClusterVersion;
 use parking_lot::Mutex;
 
 use crate::acl::Grant;
+use crate::commands::{ARE_CURRENT, Stamp, encode};
 use crate::functions::Loaded;
 
 /// A digest of the rules. A recovery or old data folders can take their revision back.
@@ -72,6 +73,21 @@ impl PortRules {
     #[inline]
     pub fn are_stamped(&self) -> bool {
         self.are_stamped.load(SeqCst)
+    }
+
+    /// Writes a program that asks whether most members have these rules, and returns their name.
+    pub fn put_question(&self, program: &mut Vec<u8>) -> Name {
+        let rules = self.name();
+        encode::reply(ARE_CURRENT, program);
+        if self.are_stamped() {
+            Stamp { rules, user: &[], created: 0, requires_watch: false }.put(program);
+        }
+        rules
+    }
+
+    /// Whether a table has found the rules of that question current, and the port still has them.
+    pub fn are_confirmed(&self, asked: Name, answer: &[u8]) -> bool {
+        answer == ARE_CURRENT && self.name() == asked
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use braidstream_chaos::lab::network::{Plane, Trouble};
 use braidstream_cluster::{Site, SiteChange};
 use braidstream_local::Signal;
-use braidstream_rig::{Rig, Setup, Wire, assert_says, show, until};
+use braidstream_rig::{Rig, Setup, Wire, assert_says, show, until, was_closed};
 use braidstream_runtime::admin::{Operation, Request};
 
 use crate::functions::{library, load};
@@ -276,7 +276,6 @@ fn an_edit_whose_clients_close_is_lost_never_follows_a_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit() {
     // The node closes its subscribers after a second, which a slow round can take.
     for _ in 0..10 {
@@ -289,6 +288,49 @@ fn a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit() {
         rig.network.trouble(Trouble::Cut, |it| it.touches(behind) && it.plane == Plane::Control);
         assert_eq!(admin.call("acl deluser shop"), "1");
         (0..3).for_each(|node| drop(rig.wire(node).0.call(&["PUBLISH", "news", "secret"])));
-        assert!(shop.0.receive().is_err(), "known bug: it goes by its node's old rules");
+        // Otherwise it would wait for 10 s, until its node gives up on the rules.
+        sleep(Duration::from_millis(200));
+        rig.network.heal();
+        assert!(was_closed(&shop.0.receive()), "it goes by its node's old rules");
+    }
+}
+
+#[test]
+fn a_subscriber_misses_no_event_of_a_key_that_it_was_just_allowed() {
+    let mut rig = Setup::nodes(3).shim_and_proxies().start();
+    let (leader, behind) = leader_and_other(&mut rig);
+    let (mut admin, mut writer) = (rig.wire(leader), rig.wire(behind));
+    assert_eq!(admin.call(&format!("{SHOP} resetkeys")), "OK");
+    let key = (0..100).find(|it| writer.call(&format!("del {it}")) == "0").unwrap();
+    let mut shop = as_shop(rig.wire(behind));
+    assert_says(&shop.call("subscribe __keyevent@0__:set"), "subscribe");
+
+    rig.network.trouble(Trouble::Cut, |it| it.touches(behind) && it.plane == Plane::Control);
+    assert_eq!(admin.call("acl setuser shop allkeys"), "OK");
+    writer.call(&format!("set {key} ada"));
+    // The event comes about 50 ms after the reply.
+    sleep(Duration::from_millis(200));
+    rig.network.heal();
+    // On a slow machine the node counts as cut off, and closes its subscribers.
+    let heard = shop.0.receive();
+    let event = format!("message __keyevent@0__:set {key}");
+    assert!(was_closed(&heard) || heard.is_ok_and(|it| show(&it) == event), "it is deaf, and open");
+}
+
+#[test]
+fn named_subscribers_get_every_message_in_order_while_the_users_change() {
+    let rig = Rig::start(3);
+    let (gateway, mut admin) = (Gateway::start(&rig), rig.wire(0));
+    assert_eq!(admin.call(SHOP), "OK");
+    let mut subscribers = [rig.wire(1), gateway.wire(), gateway.wire()].map(as_shop);
+    subscribers.iter_mut().for_each(|it| assert_eq!(it.call("subscribe news"), "subscribe news 1"));
+    for number in 0..200 {
+        admin.call(&format!("publish news {number}"));
+        if number % 10 == 0 {
+            assert_eq!(admin.call(&format!("acl setuser other >{number}")), "OK");
+        }
+    }
+    for subscriber in &mut subscribers {
+        (0..200).for_each(|it| assert_eq!(subscriber.receive(), format!("message news {it}")));
     }
 }

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use crate::gateway::relay;
 use crate::port::acceptor::Admission;
 use crate::port::arrivals::Arrivals;
-use crate::port::dispatch::{Dispatch, Sink};
+use crate::port::dispatch::{Dispatch, Sink, index_of};
 use crate::port::limits::*;
 use crate::port::long_requests::{LongRequests, QueuePosition};
 use crate::port::order::Parting;
@@ -332,7 +332,7 @@ impl Connection {
     }
 
     fn take_reply(&mut self, ticket: Ticket, mut reply: Reply, dispatch: &mut Dispatch) {
-        let (connection, mut sequence) = (ticket.connection as usize, ticket.sequence);
+        let (connection, mut sequence) = (index_of(ticket), ticket.sequence);
         match self.session.note_reply(sequence, &reply.bytes, dispatch) {
             Progress::Answered => {}
             Progress::Blocked => {

@@ -25,6 +25,22 @@ use crate::port::shared::Shared;
 use crate::port::worker::Message;
 use crate::{Database, Tag};
 
+/// In the ticket of a request that is the port's own. The node keeps a row for every number up to
+/// the highest, so it is the first.
+pub(super) const NO_CONNECTION: u32 = 0;
+
+/// What the connection with this index is called in its tickets.
+#[inline]
+pub(super) fn number_of(index: usize) -> u32 {
+    index as u32 + 1
+}
+
+/// No connection has that of [`NO_CONNECTION`].
+#[inline]
+pub(super) fn index_of(ticket: Ticket) -> usize {
+    (ticket.connection as usize).wrapping_sub(1)
+}
+
 pub(crate) struct Dispatch {
     pub shared: Arc<Shared>,
     pub counters: Counters,
@@ -264,7 +280,7 @@ impl Sink<'_> {
     pub fn reserve(&mut self, request_bytes: usize) -> Ticket {
         self.dispatch.requests += 1;
         self.dispatch.request_bytes += request_bytes;
-        let (thread, connection) = (self.dispatch.thread as u8, self.connection as u32);
+        let (thread, connection) = (self.dispatch.thread as u8, number_of(self.connection));
         Ticket { thread, connection, sequence: self.output.reserve(request_bytes) }
     }
 }

@@ -19,6 +19,7 @@ mod parting;
 mod phpredis;
 mod publications;
 mod refusal;
+mod rules_probe;
 mod scripts;
 mod server;
 mod session;

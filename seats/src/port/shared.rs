@@ -29,6 +29,7 @@ use crate::port::view::View;
 use crate::port::worker::Message;
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
 use crate::pubsub::messages;
+use crate::pubsub::unconfirmed::RulesCheck;
 use crate::rules::PortRules;
 
 /// A broadcast with no messages says that its sender has lost some.
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub accounts: Accounts,
     pub functions: Functions,
     pub rules: PortRules,
+    pub rules_check: Arc<RulesCheck>,
     pub custody: Custody,
     pub regulars: Regulars,
     /// By partition.
@@ -107,7 +109,9 @@ impl Shared {
         role: Role,
     ) -> io::Result<Self> {
         registry::configure(config.partitions, config.memory_limit);
+        let first = threads[0].outbox.clone();
         Ok(Self {
+            rules_check: RulesCheck::new(move || first.send(Message::CheckRules)).into(),
             budget: Budget::new(config.memory_limit),
             lines: (0..config.partitions).map(|_| SharedLines::default()).collect(),
             watch_mode: config.watch.into(),

@@ -18,9 +18,10 @@ use slab::Slab;
 use crate::cpu_timer::CpuTimer;
 use crate::port::acceptor::Admission;
 use crate::port::connection::Connection;
-use crate::port::dispatch::Dispatch;
+use crate::port::dispatch::{Dispatch, NO_CONNECTION, index_of, number_of};
 use crate::port::limits::*;
 use crate::port::long_requests::LongRequests;
+use crate::port::rules_probe::RulesProbe;
 use crate::port::session::Session;
 use crate::port::shared::Shared;
 use crate::resp::write;
@@ -39,6 +40,8 @@ pub(crate) enum Message {
     SlowRequest(Ticket, Vec<Vec<u8>>, Duration),
     /// The connection with this index may have messages to collect.
     Mail(usize),
+    /// For the first thread: the courier asks whether the port's rules are current.
+    CheckRules,
     Stop,
 }
 
@@ -139,6 +142,7 @@ pub(crate) struct Worker {
     next_stall_check: Instant,
     /// Connections that wait for the other nodes to take their messages.
     throttled: BTreeSet<usize>,
+    rules_probe: RulesProbe,
     buffer_bytes: usize,
     scratch: Box<[u8]>,
     next_sweep: Instant,
@@ -222,6 +226,7 @@ impl Worker {
             stalled: BTreeSet::new(),
             next_stall_check: Instant::now(),
             throttled: BTreeSet::new(),
+            rules_probe: RulesProbe::default(),
             buffer_bytes: 0,
             scratch: vec![0; READ_BYTES].into(),
             next_sweep: Instant::now(),
@@ -257,7 +262,7 @@ impl Worker {
                 }
                 Message::Reply(ticket, reply) => self.handle_reply(ticket, reply.into()),
                 Message::SlowRequest(ticket, words, time) => {
-                    if let Some(entry) = self.entries.get(ticket.connection as usize) {
+                    if let Some(entry) = self.entries.get(index_of(ticket)) {
                         let (session, shared) = (&entry.connection.session, &self.dispatch.shared);
                         _ = contain(|| session.log_slow_request(words, time, shared));
                     }
@@ -277,6 +282,7 @@ impl Worker {
                         self.touch(index);
                     }
                 }
+                Message::CheckRules => self.rules_probe.ask(&mut self.dispatch),
                 Message::Stop => {
                     let is_gateway = self.dispatch.shared.is_gateway();
                     let time = if is_gateway { GATEWAY_ANSWER_TIME } else { ANSWER_TIME };
@@ -294,8 +300,13 @@ impl Worker {
                 self.prefetch_for(answers.as_slice());
             }
             let Some(Answer { request, outcome }) = answers.next() else { break };
-            let Some(entry) = self.entries.get_mut(request.ticket.connection as usize) else {
-                tracing::error!(?request, "the node answered a request that nobody sent");
+            let Some(entry) = self.entries.get_mut(index_of(request.ticket)) else {
+                match request.ticket.connection {
+                    NO_CONNECTION => {
+                        self.rules_probe.take(Answer { request, outcome }, &self.dispatch)
+                    }
+                    _ => tracing::error!(?request, "the node answered a request that nobody sent"),
+                }
                 continue;
             };
             let reply = entry.connection.take_outcome(request, outcome, &self.dispatch);
@@ -305,13 +316,13 @@ impl Worker {
 
     fn prefetch_for(&self, answers: &[Answer]) {
         let tickets = answers.iter().take(PREFETCHED_ANSWERS).map(|it| it.request.ticket);
-        let next = tickets.filter_map(|it| Some((self.entries.get(it.connection as usize)?, it)));
+        let next = tickets.filter_map(|it| Some((self.entries.get(index_of(it))?, it)));
         next.clone().map(|(entry, _)| entry).filter(|it| !it.is_touched).for_each(prefetch_all);
         next.for_each(|(entry, ticket)| entry.connection.output().prefetch_for(ticket.sequence));
     }
 
     fn handle_reply(&mut self, ticket: Ticket, reply: Reply) {
-        let index = ticket.connection as usize;
+        let index = index_of(ticket);
         let Some(entry) = self.entries.get_mut(index) else {
             return tracing::error!(?ticket, "the node answered a request that nobody sent");
         };
@@ -583,7 +594,7 @@ impl Worker {
             return self.dispatch.shared.budget.charge(entry.charge, 0);
         }
         if entry.connection.is_closed() && !std::mem::replace(&mut entry.has_departed, true) {
-            self.dispatch.shared.gateway.note_departure(index as u32);
+            self.dispatch.shared.gateway.note_departure(number_of(index));
         }
         if entry.connection.is_stalled_on_large_reply() {
             self.stalled.insert(index);

@@ -15,6 +15,7 @@ use super::key_events::{self, KeyEvents};
 use super::mailbox::{Mailbox, read_mail, waiting_bytes};
 use super::messages::{self, Message};
 use super::stamps::NewestStamps;
+use super::unconfirmed::Unconfirmed;
 use crate::commands::glob;
 
 /// Past this much work in its queue, messages are lost, and every subscriber is dropped.
@@ -36,6 +37,8 @@ enum Parcel {
     Mail(Vec<u8>),
     /// At a gateway: every node has answered this round, behind its mail.
     Flushed(u64),
+    /// It only starts a round.
+    Nudge,
     Receipt(#[expect(dead_code, reason = "it acts when it is dropped")] Receipt),
 }
 
@@ -91,6 +94,10 @@ pub fn send_flushed(round: u64) {
     send(Parcel::Flushed(round));
 }
 
+pub(super) fn send_nudge() {
+    send(Parcel::Nudge);
+}
+
 /// Call it when a gateway has no link left. The cluster may return from old data folders, with
 /// earlier epochs.
 pub fn forget_epochs() {
@@ -119,7 +126,7 @@ impl Parcel {
         let contents = match self {
             Self::Messages(bytes) | Self::Heard(bytes) | Self::Mail(bytes) => bytes.capacity(),
             Self::Events(events) => events.memory_bytes(),
-            Self::Flushed(_) | Self::Receipt(_) => 0,
+            Self::Flushed(_) | Self::Nudge | Self::Receipt(_) => 0,
         };
         size_of::<Self>() + contents
     }
@@ -139,19 +146,24 @@ fn run(parcels: &mpsc::Receiver<Parcel>) {
                 round.handovers.clear();
                 break;
             }
-            if contain(|| round.open(&parcel, &mut channel)).is_err() {
-                drop_subscribers(Audience::All, "delivering a message caused a panic");
-            }
+            guarded(|| round.open(&parcel, &mut channel));
             QUEUED_BYTES.fetch_sub(parcel.bytes(), Relaxed);
             if started.elapsed() > LONGEST_ROUND {
                 break;
             }
         }
+        guarded(|| round.deliver_confirmed());
         let length = LONGEST_ROUND.min(ROUND_PER_WAKING * (1 + round.filled.len() as u32));
         round.topics.clear();
         round.handovers.ask();
         wake(&mut round.filled);
         thread::sleep(length.saturating_sub(started.elapsed()));
+    }
+}
+
+fn guarded(work: impl FnOnce()) {
+    if contain(work).is_err() {
+        drop_subscribers(Audience::All, "delivering a message caused a panic");
     }
 }
 
@@ -188,16 +200,19 @@ impl Audience {
 
 /// A closed connection tells a subscriber that it may have missed something.
 pub fn drop_subscribers(audience: Audience, reason: impl Display) {
-    let mut closed = 0;
-    for topic in board::all_topics().iter().filter(|topic| audience.includes(topic)) {
-        let mailboxes = topic.subscribers.iter().map(|it| &it.mailbox);
-        let reached = mailboxes
-            .filter(|it| !(it.is_gateway && matches!(audience, Audience::Broadcasts { .. })));
-        for mailbox in reached.filter(|it| it.close()) {
-            mailbox.wake();
-            closed += 1;
-        }
-    }
+    let topics = board::all_topics();
+    let subscribers =
+        topics.iter().filter(|it| audience.includes(it)).flat_map(|it| &it.subscribers);
+    let reached = (subscribers.map(|it| &*it.mailbox))
+        .filter(|it| !(it.is_gateway && matches!(audience, Audience::Broadcasts { .. })));
+    close_subscribers(reached, reason);
+}
+
+pub(super) fn close_subscribers<'a>(
+    mailboxes: impl Iterator<Item = &'a Mailbox>,
+    reason: impl Display,
+) {
+    let closed = mailboxes.filter(|it| it.close()).inspect(|it| it.wake()).count();
     if closed > 0 {
         tracing::warn!(closed, %reason, "closing subscribers, who may have missed messages");
     }
@@ -210,6 +225,7 @@ struct Round {
     filled: Vec<Arc<Mailbox>>,
     stamps: NewestStamps,
     handovers: Handovers,
+    unconfirmed: Unconfirmed,
 }
 
 impl Round {
@@ -238,7 +254,7 @@ impl Round {
                 let mail = self.handovers.release(*round);
                 read_mail(&mail, |it, (kind, name), _| self.deliver(it, Reach::Topic(kind, name)));
             }
-            Parcel::Receipt(_) => {}
+            Parcel::Nudge | Parcel::Receipt(_) => {}
         }
     }
 
@@ -252,11 +268,13 @@ impl Round {
         // Nobody may hear a message that later ones have passed, so it is lost (rule E1).
         let is_late = message.stamp.is_some_and(|it| self.stamps.note(it));
         for topic in &self.topics {
+            let mut has_named_users = false;
             for subscriber in &topic.subscribers {
-                while waiting_bytes() > MAX_WAITING_BYTES {
-                    wake(&mut self.filled);
-                    thread::sleep(Duration::from_millis(1));
+                if !is_late && subscriber.mailbox.rules_check().is_some() {
+                    has_named_users = true;
+                    continue;
                 }
+                wait_for_room(&mut self.filled);
                 let is_reached = reach != Reach::NoGateways || !subscriber.mailbox.is_gateway;
                 let tell = || {
                     if is_late {
@@ -269,7 +287,28 @@ impl Round {
                     self.filled.push(subscriber.mailbox.clone());
                 }
             }
+            if has_named_users {
+                self.unconfirmed.hold(message, topic);
+            }
         }
+    }
+
+    fn deliver_confirmed(&mut self) {
+        for batch in self.unconfirmed.step() {
+            for (message, topic, subscriber) in batch.deliveries() {
+                wait_for_room(&mut self.filled);
+                if subscriber.put(topic, message) {
+                    self.filled.push(subscriber.mailbox.clone());
+                }
+            }
+        }
+    }
+}
+
+fn wait_for_room(filled: &mut Vec<Arc<Mailbox>>) {
+    while waiting_bytes() > MAX_WAITING_BYTES {
+        wake(filled);
+        thread::sleep(Duration::from_millis(1));
     }
 }
 

@@ -10,6 +10,7 @@ use super::board::Topic;
 use super::key_events::key_in;
 use super::messages::Message;
 use super::stamps::Stamp;
+use super::unconfirmed::RulesCheck;
 use crate::acl::{Account, Permissions};
 use crate::resp::{Protocol, Value, parse_reply, write};
 
@@ -52,7 +53,7 @@ pub struct Mailbox {
     pub is_gateway: bool,
     protocol: Protocol,
     /// Set if its owner is a named user.
-    account: Option<Arc<Account>>,
+    user: Option<(Arc<Account>, Arc<RulesCheck>)>,
     /// `None` once it is closed.
     mail: Mutex<Option<Mail>>,
     wake: Box<dyn Fn() + Send + Sync>,
@@ -75,15 +76,20 @@ impl Mailbox {
     /// `wake` must lead to a call of [`Self::take`].
     pub fn new(
         protocol: Protocol,
-        account: Option<Arc<Account>>,
+        user: Option<(Arc<Account>, Arc<RulesCheck>)>,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Self {
         let mail = Mutex::new(Some(Mail::default()));
-        Self { is_gateway: false, protocol, account, mail, wake: Box::new(wake) }
+        Self { is_gateway: false, protocol, user, mail, wake: Box::new(wake) }
     }
 
     pub fn of_gateway(wake: impl Fn() + Send + Sync + 'static) -> Self {
         Self { is_gateway: true, ..Self::new(Protocol::Resp3, None, wake) }
+    }
+
+    /// Set if its messages must wait for that.
+    pub fn rules_check(&self) -> Option<&Arc<RulesCheck>> {
+        self.user.as_ref().map(|(_, check)| check)
     }
 
     pub fn wake(&self) {
@@ -130,7 +136,7 @@ impl Subscriber {
                 && key_in(message.channel, Some(message.payload))
                     .is_none_or(|(database, key)| it.may_read(database, key))
         };
-        if self.mailbox.account.as_ref().is_some_and(|account| !account.may(may_hear)) {
+        if self.mailbox.user.as_ref().is_some_and(|(account, _)| !account.may(may_hear)) {
             return false;
         }
         let Some(Mail { bytes: mail, counted }) = &mut *self.mailbox.mail.lock() else {

@@ -16,6 +16,7 @@ pub(crate) mod mailbox;
 pub(crate) mod messages;
 pub(crate) mod stamps;
 pub(crate) mod unanswered;
+pub(crate) mod unconfirmed;
 pub(crate) mod untold;
 
 /// What a subscription names.

@@ -12,7 +12,7 @@ use super::own::Own;
 use super::subscriptions::would_miss_messages;
 use super::{Failure, Session, login};
 use crate::acl::{WatchMode, catalog};
-use crate::commands::{ARE_CURRENT, Route, Spec, Stamp, encode};
+use crate::commands::{Route, Spec, Stamp, encode};
 use crate::port::dispatch::Sink;
 use crate::port::refusal::CUT_OFF;
 use crate::port::shared::Shared;
@@ -176,12 +176,7 @@ impl Question {
     }
 
     pub fn ask(mut self, session: &mut Session, sink: &mut Sink) {
-        let (rules, program) = (&sink.dispatch.shared.rules, &mut sink.dispatch.program);
-        self.rules = rules.name();
-        encode::reply(ARE_CURRENT, program);
-        if rules.are_stamped() {
-            Stamp { rules: self.rules, user: &[], created: 0, requires_watch: false }.put(program);
-        }
+        self.rules = sink.dispatch.shared.rules.put_question(&mut sink.dispatch.program);
         let route = Route { slot: None, writes: false };
         let request = sink.request(route, (session.protocol, session.database), false);
         // Any table will do, and one that is stuck should not hold up every login.
@@ -196,9 +191,9 @@ impl Question {
 
     pub fn go_on(self, answer: &[u8], session: &mut Session, sink: &mut Sink) {
         let rules = &sink.dispatch.shared.rules;
-        let is_current = answer == ARE_CURRENT
-            && self.edit.as_ref().is_none_or(|(revision, _)| rules.revision() >= *revision)
-            && rules.name() == self.rules;
+        let is_current =
+            self.edit.as_ref().is_none_or(|(revision, _)| rules.revision() >= *revision)
+                && rules.are_confirmed(self.rules, answer);
         let failure = match decode(answer) {
             Ok(_) if is_current => None,
             Ok(_) if sink.dispatch.now < self.deadline => return self.ask(session, sink),

@@ -91,10 +91,11 @@ pub(super) fn subscribe(session: &mut Session, args: Args, sink: &mut Sink) -> R
     } else if sink.dispatch.shared.is_fenced() {
         return Err("CLUSTERDOWN this node is fenced, so subscribe at another".into());
     }
-    let (account, _turn) = (session.account().cloned(), ConfirmationTurn::reserve(sink));
+    let user = session.account().map(|it| (it.clone(), sink.dispatch.shared.rules_check.clone()));
+    let _turn = ConfirmationTurn::reserve(sink);
     let outcome = args.skip(1).iter().try_for_each(|name| {
         let subscriptions = session.subscriptions.get_or_insert_with(|| {
-            let mailbox = Arc::new(Mailbox::new(session.protocol, account.clone(), sink.waker()));
+            let mailbox = Arc::new(Mailbox::new(session.protocol, user.clone(), sink.waker()));
             Box::new(Subscriptions { mailbox, names: <_>::default(), bytes: 0, reshuffles })
         });
         subscriptions.add(kind, name)?;
