@@ -1,10 +1,11 @@
 //! `MOVED` comes before any other refusal, and only for a request with a key.
 
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use braidstream_chaos::lab::network::{Plane, Trouble};
-use braidstream_rig::{Rig, Setup, stdout_of, until, was_closed};
+use braidstream_rig::{Rig, Setup, Wire, show, stdout_of, until, was_closed};
+use braidstream_seats::resp::Connection;
 
 #[test]
 fn an_unknown_script_is_redirected_before_it_is_refused() {
@@ -58,6 +59,41 @@ fn a_removed_node_redirects_its_clients_until_they_have_left() {
     assert_eq!(rig.wire(active).call("get seat"), "ann");
     // It stays connected, which must not keep the node running.
     until("the node exits", || !rig.cluster.is_running(leaver));
+}
+
+#[test]
+fn a_leaving_node_checks_logins_while_a_library_may_come_and_then_takes_none() {
+    let rig = Rig::start(4);
+    let leaver = rig.holders("seat")[0];
+    let other = (leaver + 1) % 4;
+    let mut admin = rig.wire(other);
+    assert_eq!(admin.call("acl setuser shop on >old ~* +@all"), "OK");
+    let log_in = || {
+        let mut wire = Wire(Connection::connect(rig.address(leaver), Duration::from_secs(20))?);
+        wire.0.call(&["AUTH", "shop", "old"]).map(|reply| (wire, show(&reply)))
+    };
+    let mut removal = rig.command_to(other, &format!("rebalance --remove {leaver}"));
+    let (mut libraries, mut served_at) = (Vec::new(), Instant::now());
+    let mut is_served = || {
+        let (asked_at, Ok((mut library, login))) = (Instant::now(), log_in()) else { return None };
+        library.0.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"]).ok()?;
+        let is_served =
+            login == "OK" && show(&library.0.call(&["SET", "seat", "ann"]).ok()?) == "OK";
+        if is_served {
+            // It asks nothing more, and so never learns of the move.
+            libraries.push(library);
+            served_at = asked_at;
+        }
+        Some(is_served)
+    };
+    assert_eq!(is_served(), Some(true));
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| stdout_of(&mut removal));
+        until("it is removed", || is_served() != Some(true) && removal.is_finished());
+    });
+    assert!(served_at.elapsed() >= Duration::from_secs(5), "it left ahead of its libraries");
+    assert_eq!(admin.call("acl setuser shop resetpass >new"), "OK");
+    assert!(!log_in().is_ok_and(|(_, reply)| reply == "OK"), "it takes a withdrawn password");
 }
 
 #[test]

@@ -17,6 +17,9 @@ pub struct Vitals {
     pub loaded: bool,
     /// The node wants to exit, and will once the map calls it stopped.
     pub stopping: bool,
+    /// Some client would still send its next request here, so the node's removal must not end yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_clients: bool,
     /// The peers to which it has a working link.
     pub links_up: Vec<NodeId>,
     /// How far it last heard the logs of the peers get that it has no link to, or that have restarted.

@@ -26,6 +26,7 @@ use crate::event_loop::EventLoop;
 use crate::gauges::RecentDelays;
 use crate::idle_meter::IdleMeter;
 use crate::port::{ClientPort, deliver};
+use crate::stopping::REDIRECT_TIME;
 use crate::timing::{Patience, Timing, Totals, distance_to_most, read_clocks, wall_millis};
 use crate::workers::{ShardQueue, Stages};
 
@@ -78,6 +79,8 @@ pub struct Wiring<T: Table> {
     /// What the port was last told.
     cut_off_from: Vec<NodeId>,
     lacks_majority: bool,
+    /// When the port last had clients to redirect.
+    had_clients_at: Option<Instant>,
 }
 
 impl<T: Table> Wiring<T> {
@@ -111,6 +114,7 @@ impl<T: Table> Wiring<T> {
             reports,
             cut_off_from: Vec::new(),
             lacks_majority: false,
+            had_clients_at: None,
         }
     }
 
@@ -309,6 +313,10 @@ impl<T: Table> Host<T> for Wiring<T> {
         self.delays.record(&vitals.delays, self.timing.millis(Instant::now()));
         self.distance = distance_to_most(&vitals.delays.distances_ms);
         self.links = vitals.links_up.len() as u32;
+        if self.port.has_clients_to_redirect() {
+            self.had_clients_at = Some(Instant::now());
+        }
+        vitals.has_clients = self.had_clients_at.is_some_and(|at| at.elapsed() < REDIRECT_TIME);
         // The vitals say which marks the answers take into account, so those go first.
         self.send_reports();
         self.control.set_vitals(vitals);

@@ -33,7 +33,8 @@ pub trait ClientPort: Send + Sync + 'static {
     /// passes on no broadcast.
     fn set_fenced(&self, _is_fenced: bool) {}
     fn connections(&self) -> u64;
-    /// Whether a client that it has lately served has not been redirected since. A stop waits for those.
+    /// Whether a client that it has lately served has not been redirected since. A stop or a
+    /// removal waits for those.
     fn has_clients_to_redirect(&self) -> bool {
         false
     }

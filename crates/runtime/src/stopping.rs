@@ -19,7 +19,7 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 /// Of that, it waits this long for dead voters to be demoted.
 const DEMOTION_LIMIT: Duration = Duration::from_secs(6);
 /// A node that has redirected its clients goes on answering for this long, while they fetch the map.
-const REDIRECT_TIME: Duration = Duration::from_millis(500);
+pub const REDIRECT_TIME: Duration = Duration::from_millis(500);
 /// A removed node is not coming back, so it gives its clients longer.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -294,17 +294,18 @@ fn a_login_at_a_node_that_is_cut_off_ends_if_its_password_turns_out_to_be_withdr
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_removed_node_takes_no_password_that_it_cannot_check() {
     let _turn = keep_subscribers();
     let node = Node::start();
     allow_keys(&node, 1, "~*");
+    let mut client = worker(&node);
     refuse_everything(&node);
     braidstream_runtime::ClientPort::note_removed(&*node.port);
-    let mut client = node.connect();
-    let login = client.call("auth worker none");
     for request in ["get seat", "keys *", "info", "acl whoami"] {
         assert!(client.call(request).starts_with('-'), "{request}");
     }
-    assert_ne!(login, "OK", "known bug: it goes by its last rules, to send its clients on");
+    for login in [&["AUTH", "worker", "none"][..], &["HELLO", "3", "AUTH", "worker", "none"]] {
+        let end = node.connect().0.call(login).unwrap_err();
+        assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
+    }
 }

@@ -384,12 +384,14 @@ impl Controller {
         if plan.is_none() && map.is_share_owed() && all_stable {
             plan = plan_share(map, self.room());
         }
-        let commands: Vec<Command> = (map.members())
-            .filter(|member| member.removing && !map.uses(member.info.id))
+        let leavers = || map.members().filter(|it| it.removing && !map.uses(it.info.id));
+        // Only a member can check a login, and a library follows no redirect without one.
+        let commands: Vec<Command> = leavers()
+            .filter(|member| view.vitals(member.info.id).is_none_or(|it| !it.has_clients))
             .map(|member| Command::Forget { node: member.info.id })
             .chain(plan.map(Command::Rebalance))
             .collect();
-        self.review_wanted = !commands.is_empty() || map.is_share_owed();
+        self.review_wanted = !commands.is_empty() || leavers().count() > 0 || map.is_share_owed();
         self.next_review = view.now + view.settings.proposal_timeout;
         commands
     }

@@ -547,6 +547,7 @@ impl<T: Table> Node<T> {
         host.set_vitals(Vitals {
             loaded: self.replicator.is_loaded(),
             stopping: self.is_stopping,
+            has_clients: false,
             marks: self.untold_marks(&links_up),
             checked_marks: Some(self.replicator.checked_marks().into()),
             links_up,

@@ -120,8 +120,7 @@ impl Session {
         let is =
             |word: &str| args.get(1).is_some_and(|it| it.eq_ignore_ascii_case(word.as_bytes()));
         match own.info.name {
-            // A removed node only sends its clients on.
-            "auth" | "hello" => !shared.is_removed() && login::rests_on_cluster(args, shared),
+            "auth" | "hello" => login::rests_on_cluster(args, shared),
             "function" => true,
             // Libraries send these with each connection, or before each read that they cache.
             "client" if catalog::find("client", args).is_some_and(|it| !it.is_in("admin")) => false,

@@ -353,6 +353,10 @@ impl Session {
         }
         let own = own.ok_or_else(|| unknown_command(args))?;
         if self.rests_on_rules(own, args, &sink.dispatch.shared) {
+            // A removed node can check no login. At an error a library would not try another node.
+            if own.has_flag("no_auth") && sink.dispatch.shared.is_removed() {
+                return Ok(Flow::Close);
+            }
             self.require_current_rules(&sink.dispatch.shared)?;
         }
         self.usage.last_command = own.info.name;

@@ -102,6 +102,7 @@ impl World {
         reporter.set_vitals(Vitals {
             loaded,
             stopping,
+            has_clients: false,
             links_up,
             marks,
             checked_marks: Some(process.checked_marks.clone()),
