@@ -686,7 +686,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A starting gateway takes one node's old password](new-starting-gateway-takes-an-old-password.md) |
 | 2 | Fixed | [After a switchover, no gateway started that also listed a second standby](new-gateway-beside-a-second-standby.md) |
 | 2 | Fixed | [A standby with some full nodes refused the deletions that would have freed them](new-uneven-standby-stays-full.md) |
-| 2 | Partly fixed | [A gateway's first sharded message is lost, and its subscriber stays open](new-first-sharded-message-dies-unnoticed.md) |
+| 2 | Fixed | [A gateway's first sharded message is lost, and its subscriber stays open](new-first-sharded-message-dies-unnoticed.md) |
 | 2 | Fixed | [After a failover, `import` and `restore` cannot count the keys](new-import-cannot-count-after-a-move.md) |
 | 2 | Fixed | [`tail` and backups take a lossy `mend` with no warning](new-tail-and-backups-take-a-mend.md) |
 | 2 | Fixed | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |

@@ -1,8 +1,9 @@
 //! What passes through a gateway keeps its order and is not lost, or its subscriber is disconnected.
 
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use braidstream_chaos::lab::network::Plane;
+use braidstream_chaos::lab::network::{Path, Plane};
 use braidstream_peer::{Proxy, Side, Trouble};
 use braidstream_rig::{Rig, Setup, Wire, assert_says, show, stdout_of, until, was_closed};
 use braidstream_seats::Database;
@@ -85,7 +86,7 @@ fn a_flood_of_sharded_messages_slows_its_publisher_and_loses_nothing() {
     let delay = Trouble::Delay(Duration::from_millis(20));
     rig.network.trouble(delay, |path| path.plane == Plane::Control && path.touches(2));
     let payload = |n| format!("{n:03}").repeat(300_000);
-    std::thread::scope(|scope| {
+    thread::scope(|scope| {
         scope.spawn(|| {
             for n in 0..MESSAGES {
                 let reply = publisher.0.call(&["spublish", &channel, &payload(n)]).unwrap();
@@ -117,7 +118,7 @@ fn a_new_actives_event_waits_for_those_of_the_old() {
     let append = |node| rig.wire(node).call(&format!("append {seat} m")) == "4";
     until("another node takes a write", || append(0) || append(1));
     // Time for the new event to arrive first.
-    std::thread::sleep(Duration::from_millis(200));
+    thread::sleep(Duration::from_millis(200));
     proxy.heal();
     rig.cluster.resume(2).unwrap();
     for event in ["set", "set", "append"] {
@@ -153,6 +154,15 @@ fn moves_swap_no_events_and_close_no_subscriber() {
 
 #[test]
 fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message() {
+    lose_first_sharded_message(false);
+}
+
+#[test]
+fn a_gateway_that_links_during_a_cut_loses_no_sharded_message_in_silence() {
+    lose_first_sharded_message(true);
+}
+
+fn lose_first_sharded_message(is_cut_before_link: bool) {
     let mut rig = Setup::nodes(3).shim_and_proxies().edit(|it| it.pin_actives = true).open();
     let direct = rig.config(2).client_listen().to_string();
     // The gateway reaches only node 0.
@@ -175,14 +185,31 @@ fn a_node_that_no_gateway_has_reached_closes_those_who_missed_its_first_message(
         assert_says(&wire.call(&format!("{command} {channel}")), command);
         wire
     });
-    proxies.iter().for_each(|it| it.trouble(Side::Dialer, Trouble::Cut));
-    let gateway = Gateway::start_by(rig.command_to(0, "gateway --listen 127.0.0.1:0 --threads 1"));
-    let mut publisher = gateway.wire();
     let is_at_node_0 = |&it: &u64| rig.active_of(Database::new(it).unwrap().key_of(b"")) == 0;
-    publisher.call(&format!("select {}", (1..16).find(is_at_node_0).unwrap()));
+    let database = (1..16).find(is_at_node_0).unwrap();
+    let is_from_node_0 = |path: &Path| path.plane == Plane::Control && path.from == 0;
+    proxies.iter().for_each(|it| it.trouble(Side::Dialer, Trouble::Cut));
+    if is_cut_before_link {
+        // The gateway must not wait for those nodes, since node 0 is soon taken for dead.
+        drop(proxies);
+        rig.network.trouble(Trouble::Cut, is_from_node_0);
+    }
+    let command = rig.command_to(0, "gateway --listen 127.0.0.1:0 --threads 1");
+    let (start, began) = (thread::spawn(|| Gateway::start_by(command)), Instant::now());
+    until("it starts, or waits", || {
+        start.is_finished() || began.elapsed() > Duration::from_secs(1)
+    });
+    if is_cut_before_link && !start.is_finished() {
+        // It has confirmed nothing, and must get in once the cut ends.
+        rig.network.heal();
+        return drop(start.join().unwrap());
+    }
+    let gateway = start.join().unwrap();
+    let mut publisher = gateway.wire();
+    publisher.call(&format!("select {database}"));
     until("it has its link", || publisher.call("set seat ada") == "OK");
 
-    rig.network.trouble(Trouble::Cut, |path| path.plane == Plane::Control && path.from == 0);
+    rig.network.trouble(Trouble::Cut, is_from_node_0);
     // It is confirmed unless the machine stalls, and node 2 can tell in neither case.
     publisher.call(&format!("spublish {channel} sold"));
     drop(gateway);

@@ -71,6 +71,8 @@ pub enum Command {
     RaiseClusterVersion(u32),
     /// Replaces [`Map::site`](crate::Map::site), unless that has changed meanwhile.
     ChangeSite(Box<SiteChange>),
+    /// Sets [`Map::has_gateways`](crate::Map::has_gateways), for good.
+    AdmitGateways,
 }
 
 impl From<Plan> for Command {

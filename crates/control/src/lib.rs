@@ -290,9 +290,16 @@ impl Control {
         }
     }
 
-    /// Names the one function that hears which member's notes may have been lost. It must not wait.
-    pub fn on_missed_broadcast(&self, listener: impl Fn(NodeId) + Send + Sync + 'static) {
+    /// Names the one function that hears which member's notes may have been lost, and whether that
+    /// may have had [gateways](Map::has_gateways). It must not wait.
+    pub fn on_missed_broadcast(&self, listener: impl Fn(NodeId, bool) + Send + Sync + 'static) {
         self.process.incoming.gap_listener.get_or_init(|| Box::new(listener));
+    }
+
+    /// Tries once to have the map say that it [has gateways](Map::has_gateways). Never waits.
+    pub fn admit_gateways(&self) {
+        let node = self.node();
+        self.spawn(async move { drop(node.ask(Question::AdmitGateways).await) });
     }
 
     /// The delay that has lasted in this node's vitals, if any.

@@ -150,6 +150,8 @@ pub enum Question {
     Order(Ticket, Order),
     /// A ticket for an edit of the users, once the edits before it are over. From cluster version 4.
     Turn,
+    /// From a node that a gateway waits for. From cluster version 4.
+    AdmitGateways,
 }
 
 /// An operator's change.

@@ -68,6 +68,10 @@ impl<T: Table> Gateway for NodeGateway<T> {
         self.control.broadcast(note);
     }
 
+    fn admit_gateways(&self) {
+        self.control.admit_gateways();
+    }
+
     fn are_broadcasts_behind(&self) -> bool {
         self.control.are_broadcasts_behind()
     }

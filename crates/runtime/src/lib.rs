@@ -152,7 +152,8 @@ async fn serve<A: Application, P: ClientPort>(
     let port: Arc<dyn ClientPort> =
         Arc::new(open_port(PortContext { config: &config, listener, access, gateway })?);
     let (hearer, misser) = (port.clone(), port.clone());
-    control.on_missed_broadcast(move |sender| misser.note_missed(sender));
+    control
+        .on_missed_broadcast(move |sender, has_gateways| misser.note_missed(sender, has_gateways));
     control.on_broadcast(move |note| hearer.hear(note));
     let budgets = Budgets::new(&settings);
     let readers = read_threads::ReadThreads::new();

@@ -46,8 +46,9 @@ pub trait ClientPort: Send + Sync + 'static {
     fn note_slow(&self, _request: Request, _body: &[u8], _time: Duration) {}
     /// Takes what another node gave to [`Gateway::broadcast`].
     fn hear(&self, _note: &[u8]) {}
-    /// Some of that node's notes may never arrive. Its later ones come only after this call.
-    fn note_missed(&self, _sender: NodeId) {}
+    /// Some of that node's notes may never arrive. Its later ones come only after this call. It also
+    /// learns whether that node may have had [gateways](Map::has_gateways).
+    fn note_missed(&self, _sender: NodeId, _has_gateways: bool) {}
     /// Stops reading, and sends the replies that are owed. The node goes on answering meanwhile.
     fn stop(&self);
 }
@@ -73,6 +74,8 @@ pub trait Gateway: Send + Sync + 'static {
     /// Sends a note of up to about 1 MiB to the other live nodes' ports, in order and at most once.
     /// A port that does not get it [is told](ClientPort::note_missed).
     fn broadcast(&self, _note: Vec<u8>) {}
+    /// Call it now and then, until a map says that it [has gateways](Map::has_gateways).
+    fn admit_gateways(&self) {}
     /// Whether notes come faster than some node takes them. Send fewer, or they are dropped.
     fn are_broadcasts_behind(&self) -> bool {
         false

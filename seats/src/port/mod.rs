@@ -32,7 +32,7 @@ mod worker;
 
 pub(crate) use acceptor::Admission;
 pub(crate) use limits::{ANSWER_TIME, STALL_TIMEOUT, THREAD_REQUEST_BYTES};
-pub(crate) use shared::{HAS_GATEWAY, LOST_MESSAGES, Shared};
+pub(crate) use shared::{LOST_MESSAGES, Shared};
 
 pub use counters::{Counters, ErrorCounts};
 pub use server::{Config, Port};

@@ -18,11 +18,11 @@ use crate::Database;
 use crate::commands::summarise;
 use crate::gateway::relay::{self, Relay};
 use crate::gateway::uplinks;
-use crate::port::shared::{HAS_GATEWAY, LOST_MESSAGES, Role, Shared, ThreadShare, lock};
+use crate::port::shared::{LOST_MESSAGES, Role, Shared, ThreadShare, lock};
 use crate::port::worker::{Message, Worker};
 use crate::port::{Counters, Topology, acceptor};
 use crate::pubsub::courier::{self, Audience, drop_subscribers};
-use crate::pubsub::{messages, stamps, unanswered};
+use crate::pubsub::{stamps, unanswered};
 
 /// The most that tickets can tell apart, beside the relay.
 const MAX_THREADS: usize = u8::MAX as usize;
@@ -226,18 +226,14 @@ impl ClientPort for Port {
         if messages == LOST_MESSAGES {
             let audience = Audience::Broadcasts { with_sharded: true };
             return drop_subscribers(audience, "another node lost messages");
-        } else if messages == HAS_GATEWAY
-            || messages::read(messages).next().is_some_and(|it| it.stamp.is_some())
-        {
-            self.shared.note_gateway();
         }
         courier::send_heard(messages);
     }
 
-    fn note_missed(&self, sender: u32) {
+    fn note_missed(&self, sender: u32, has_gateways: bool) {
         let reason = format_args!("not all broadcasts of node {sender} are known to have arrived");
-        let with_sharded = self.shared.has_seen_gateway();
-        drop_subscribers(Audience::Broadcasts { with_sharded }, reason);
+        // Only a gateway's sharded messages travel between nodes.
+        drop_subscribers(Audience::Broadcasts { with_sharded: has_gateways }, reason);
     }
 
     /// Waits at most 8 s at a node.

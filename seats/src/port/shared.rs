@@ -34,8 +34,6 @@ use crate::rules::PortRules;
 
 /// A broadcast with no messages says that its sender has lost some.
 pub(crate) const LOST_MESSAGES: &[u8] = &[];
-/// This one, which has none either, says that its sender may carry a gateway's sharded messages.
-pub(crate) const HAS_GATEWAY: &[u8] = &[0];
 
 /// Whose port it is.
 pub(crate) enum Role {
@@ -68,7 +66,6 @@ pub(crate) struct Shared {
     closure: Mutex<Option<String>>,
     /// The default user's. A gateway's follows its nodes.
     watch_mode: Mutex<DefaultWatchMode>,
-    has_seen_gateway: AtomicBool,
     is_removed: AtomicBool,
     is_fenced: AtomicBool,
     last_client_id: AtomicU64,
@@ -131,7 +128,6 @@ impl Shared {
             view: Mutex::default(),
             cut_off_from: Mutex::default(),
             closure: Mutex::default(),
-            has_seen_gateway: AtomicBool::default(),
             is_removed: AtomicBool::default(),
             is_fenced: AtomicBool::default(),
             last_client_id: AtomicU64::new(0),
@@ -180,15 +176,6 @@ impl Shared {
     pub fn declare_messages_lost(&self, reason: &str) {
         drop_subscribers(Audience::Messages, reason);
         self.gateway.broadcast(LOST_MESSAGES.into());
-    }
-
-    pub fn note_gateway(&self) {
-        self.has_seen_gateway.store(true, Ordering::Relaxed);
-    }
-
-    /// Only a gateway's sharded messages travel between nodes.
-    pub fn has_seen_gateway(&self) -> bool {
-        self.has_seen_gateway.load(Ordering::Relaxed)
     }
 
     pub fn view(&self) -> Arc<View> {

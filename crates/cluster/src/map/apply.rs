@@ -36,6 +36,7 @@ impl Map {
             Command::Steps(steps) => self.take_steps(steps),
             Command::SetUsers(changes) => self.set_users(changes)?,
             Command::ChangeSite(change) => self.set_site(change)?,
+            Command::AdmitGateways => self.has_gateways = true,
             Command::SetSizes(changes) => self.set_sizes(changes)?,
             Command::Rebalance(plan) => self.queue_moves(plan)?,
             Command::Grow(plan) => {

@@ -29,6 +29,7 @@ use crate::{
 pub const CLUSTER_VERSION: u32 = 4;
 /// That of 0.8.0. A peer that knows less is not admitted. Its data folder still opens.
 pub const OLDEST_PEER_VERSION: u32 = 3;
+const FIRST_VERSION_WITH_ADMITTED_GATEWAYS: u32 = 4;
 pub const MAX_PARTITIONS: u32 = 16_384;
 /// Partitions are shared between versions of the map in chunks of this many.
 const CHUNK: usize = 64;
@@ -77,6 +78,8 @@ pub struct Map {
     users: Arc<Users>,
     #[serde(skip_serializing_if = "Site::is_default")]
     site: Arc<Site>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_gateways: bool,
 }
 
 /// The progress of the current rebalance, or of the last one.
@@ -112,6 +115,11 @@ impl Map {
     /// The formats that every member knows. It is 0 until the map has a lineage.
     pub fn cluster_version(&self) -> u32 {
         self.cluster_version
+    }
+
+    /// Whether a member may have taken a gateway. None does until its map says so (rule E1).
+    pub fn has_gateways(&self) -> bool {
+        self.has_gateways || self.cluster_version < FIRST_VERSION_WITH_ADMITTED_GATEWAYS
     }
 
     /// Every map that a node can register in has one.

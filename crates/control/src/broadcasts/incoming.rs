@@ -12,7 +12,7 @@ use super::Batch;
 use crate::guard::RunId;
 
 type Listener = Box<dyn Fn(&[u8]) + Send + Sync>;
-type GapListener = Box<dyn Fn(NodeId) + Send + Sync>;
+type GapListener = Box<dyn Fn(NodeId, bool) + Send + Sync>;
 
 #[derive(Default)]
 pub struct Incoming {
@@ -34,7 +34,7 @@ impl Incoming {
         let mut senders = self.senders.lock();
         let progress = senders.entry(batch.run).or_default();
         if batch.first > progress.next {
-            self.report_gap(batch.sender);
+            self.report_gap(batch.sender, batch.has_gateways);
         }
         let repeated = progress.next.saturating_sub(batch.first) as usize;
         self.deliver(batch.notes.get(repeated..).unwrap_or_default());
@@ -54,14 +54,14 @@ impl Incoming {
     }
 
     /// The map no longer has this process as a live member.
-    pub fn note_end(&self, sender: NodeId, run: RunId) {
+    pub fn note_end(&self, sender: NodeId, run: RunId, has_gateways: bool) {
         if !self.senders.lock().get(&run).is_some_and(|it| it.has_sent_all) {
-            self.report_gap(sender);
+            self.report_gap(sender, has_gateways);
         }
     }
 
-    fn report_gap(&self, sender: NodeId) {
-        self.gap_listener.get().inspect(|listener| listener(sender));
+    fn report_gap(&self, sender: NodeId, has_gateways: bool) {
+        self.gap_listener.get().inspect(|listener| listener(sender, has_gateways));
     }
 }
 
@@ -78,12 +78,20 @@ mod tests {
         incoming
             .listener
             .get_or_init(|| Box::new(move |it| notes.send(it[0].to_string()).unwrap()));
-        incoming.gap_listener.get_or_init(|| Box::new(move |_| gaps.send("-".into()).unwrap()));
+        incoming.gap_listener.get_or_init(|| Box::new(move |_, _| gaps.send("-".into()).unwrap()));
         for (numbers, is_last) in batches.iter().cloned() {
             let (first, notes) = (numbers.start.into(), numbers.map(|n| vec![n].into()).collect());
-            incoming.take(&Batch { sender: 1, run: 7, receiver: 0, first, notes, is_last });
+            incoming.take(&Batch {
+                sender: 1,
+                run: 7,
+                receiver: 0,
+                first,
+                notes,
+                is_last,
+                has_gateways: false,
+            });
         }
-        incoming.note_end(1, 7);
+        incoming.note_end(1, 7, false);
         heard.try_iter().collect()
     }
 

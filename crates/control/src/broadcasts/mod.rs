@@ -39,6 +39,9 @@ pub struct Batch {
     pub notes: Vec<Bytes>,
     /// The process is stopping, and sends no more.
     pub is_last: bool,
+    /// See [`Map::has_gateways`]. The receiver's own map may be older.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_gateways: bool,
 }
 
 pub async fn answer(node: &Node, batch: Batch) -> Reply {
@@ -69,10 +72,11 @@ pub async fn follow_members(control: Control) {
                             sleep_until(at + LAST_NOTE_TIME).await;
                             since = process.incoming.heard_at(run).filter(|&it| it > at);
                         }
-                        process.incoming.note_end(peer, run);
+                        let has_gateways = process.map.borrow().has_gateways();
+                        process.incoming.note_end(peer, run, has_gateways);
                     });
                 }
-                _ => control.process.incoming.note_end(peer, run),
+                _ => control.process.incoming.note_end(peer, run, map.has_gateways()),
             }
         }
         last = map;

@@ -169,7 +169,8 @@ async fn drain(control: Control, peer @ (receiver, _): Peer, wake: Arc<Notify>) 
         }
         let end = first + notes.len() as u64;
         let (sender, is_last) = (process.config.node_id, has_ended && end == count);
-        let batch = Batch { sender, run: process.run, receiver, first, notes, is_last };
+        let (run, has_gateways) = (process.run, process.map.borrow().has_gateways());
+        let batch = Batch { sender, run, receiver, first, notes, is_last, has_gateways };
         let is_done = call(&control, via, batch).await;
         {
             let mut state = outgoing.0.lock();

@@ -171,6 +171,12 @@ impl Leader {
                 self.commit(Command::Register { info, token, replaces }).await?;
                 Answer::Done
             }
+            Question::AdmitGateways => {
+                if !node.feed.latest().map.has_gateways() {
+                    self.commit(Command::AdmitGateways).await?;
+                }
+                Answer::Done
+            }
             Question::Health => Answer::Health(self.controller.lock().health()),
             Question::PlanMoves(request) => Answer::Plan(self.plan_moves(node, request).await?),
             Question::PlanForce => Answer::Forcing(self.plan_force(node).0),

@@ -27,7 +27,15 @@ fn a_note_that_a_later_one_has_overtaken_is_dropped() {
         for (mut stream, call, note) in [(new, u64::MAX, "second"), (old, u64::MAX - 1, "first")] {
             // Each has a run of its own, so that the notes' numbers drop neither.
             let (run, notes) = (call, vec![note.into()]);
-            let batch = Batch { sender: 0, run, receiver: 1, first: 0, notes, is_last: false };
+            let batch = Batch {
+                sender: 0,
+                run,
+                receiver: 1,
+                first: 0,
+                notes,
+                is_last: false,
+                has_gateways: false,
+            };
             let request = admission.seal(1, call, Request::Notes(batch)).unwrap();
             framing::write(&mut stream, &request).await.unwrap();
             framing::read::<Envelope<Reply>>(&mut stream).await.ok();

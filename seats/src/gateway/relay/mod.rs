@@ -28,15 +28,13 @@ use crate::caching::{Invalidated, Tracker};
 use crate::commands::{COMMANDS, for_each_read_key};
 use crate::gateway::CallId;
 use crate::gateway::chart::Chart;
-use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES};
+use crate::gateway::link::{HEARTBEAT, Link, READ_BYTES, SILENCE};
 use crate::gateway::wire::{self, Frame, Logins, Welcome};
-use crate::port::{ANSWER_TIME, Admission, HAS_GATEWAY, LOST_MESSAGES, STALL_TIMEOUT, Shared};
+use crate::port::{ANSWER_TIME, Admission, LOST_MESSAGES, STALL_TIMEOUT, Shared};
 use crate::pubsub::courier::{self, Receipt};
 use crate::pubsub::{messages, untold};
 use crate::resp::write;
 use crate::table::FIRST_VERSION_WITH_NOTES;
-
-const FIRST_VERSION_WITH_ANNOUNCEMENTS: u32 = 4;
 
 /// A link is not read while it has this many requests open...
 const LINK_REQUESTS: usize = 64 << 10;
@@ -74,6 +72,8 @@ pub enum Message {
 pub struct Relay {
     poller: Poller<Message>,
     shared: Arc<Shared>,
+    /// Links that wait for the map to have gateways, and since when.
+    newcomers: Vec<(Stream, Admission, Caller, Instant)>,
     /// A closed link stays until its requests are answered.
     peers: Slab<Peer>,
     /// By the `connection` of their tickets.
@@ -190,7 +190,7 @@ impl EventLoop for Relay {
 
     fn deadlines(&mut self) -> (Instant, Option<Instant>) {
         let has_input = self.peers.iter().any(|(key, _)| self.readable_bytes(key) > 0);
-        let pause = if self.peers.is_empty() { STALL_TIMEOUT } else { Duration::ZERO };
+        let pause = if self.has_no_gateway() { STALL_TIMEOUT } else { Duration::ZERO };
         let is_pacing =
             self.peers.iter().any(|(_, it)| it.link.is_some() && it.is_slowed.is_some());
         let due = if is_pacing { Instant::now() + PACING_PERIOD } else { self.next_beat + pause };
@@ -206,7 +206,9 @@ impl EventLoop for Relay {
         }
         while let Some(message) = self.poller.inbox().receive() {
             match message {
-                Message::Link(stream, admission, login) => self.adopt(stream, admission, login),
+                Message::Link(stream, admission, caller) => {
+                    self.newcomers.push((stream, admission, caller, now))
+                }
                 Message::Answers(answers) => {
                     answers.into_iter().for_each(|it| self.answer(it, now))
                 }
@@ -237,6 +239,7 @@ impl EventLoop for Relay {
             self.next_beat = now + HEARTBEAT;
             self.share_logins();
         }
+        self.take_newcomers(is_beat, now);
         for key in (self.intake.first..self.peers.capacity()).chain(0..self.intake.first) {
             if let Err(error) = self.serve(key, is_beat, now) {
                 self.close(key, error, now);
@@ -266,6 +269,7 @@ impl Relay {
     pub fn new(shared: Arc<Shared>, poller: Poller<Message>) -> Self {
         Self {
             poller,
+            newcomers: Vec::new(),
             peers: Slab::new(),
             clients: Slab::new(),
             intake: Intake::default(),
@@ -297,6 +301,25 @@ impl Relay {
         }
     }
 
+    fn has_no_gateway(&self) -> bool {
+        self.peers.is_empty() && self.newcomers.is_empty()
+    }
+
+    /// Whoever learns that this node has died must know that it may have carried a gateway's
+    /// sharded messages. So the map says that first (rule E1).
+    fn take_newcomers(&mut self, is_beat: bool, now: Instant) {
+        if is_beat && !self.map.has_gateways() && !self.has_no_gateway() {
+            self.shared.gateway.admit_gateways();
+        }
+        // Their gateways have given up, and dial again.
+        self.newcomers.retain(|&(.., since)| now - since < SILENCE);
+        if !self.newcomers.is_empty() && (self.map.has_gateways() || self.obstacle().is_some()) {
+            for (stream, admission, caller, _) in std::mem::take(&mut self.newcomers) {
+                self.adopt(stream, admission, caller);
+            }
+        }
+    }
+
     fn adopt(
         &mut self,
         mut stream: Stream,
@@ -314,8 +337,6 @@ impl Relay {
             return;
         };
         tracing::info!(%address, "a gateway has connected");
-        self.shared.note_gateway();
-        self.announce_gateway();
         let welcome = Welcome {
             node: self.shared.config.node,
             commands: COMMANDS.iter().map(|spec| spec.info.name.into()).collect(),
@@ -352,18 +373,7 @@ impl Relay {
         links.for_each(|(link, _)| link.output.extend_from_slice(&frame));
     }
 
-    /// A peer that no gateway reaches must know of them before this node can die with their messages.
-    fn announce_gateway(&self) {
-        if self.map.cluster_version() >= FIRST_VERSION_WITH_ANNOUNCEMENTS {
-            self.shared.gateway.broadcast(HAS_GATEWAY.into());
-        }
-    }
-
     fn take_map(&mut self, map: Map) {
-        let starts = |map: &Map| map.members().map(|it| it.incarnation).max();
-        if !self.peers.is_empty() && starts(&map) != starts(&self.map) {
-            self.announce_gateway();
-        }
         self.map = map;
         let chart = if self.peers.is_empty() { None } else { Chart::of(&self.map) };
         if let Some(chart) = chart.filter(|it| self.chart.as_ref() != Some(it)) {
