@@ -45,30 +45,46 @@ On four crowded cores, a named user's `GET` took 457 µs at a node and the defau
 - For a moment after each edit, named users' requests and function calls wait for a second round. At a node that gets no maps they are refused.
 - Until every node runs this version, nothing is stamped, and a node that is cut off refuses named users as before.
 
-## What is left
+## A close that never arrives
 
-- A client that gives up on an edit, and whose close never arrives, looks like one that still waits. Its edit can apply when a paused node wakes. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail.
-- A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
-- A message is no request. A subscriber gets messages by its old rules until its own node has the edit, or has been cut off for a second. `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit` shows it, and is expected to fail.
-- A removed node can ask no table. It takes logins by its last rules until it exits, since a library that is refused its login follows no redirect. Such a client gets no data. `a_removed_node_takes_no_password_that_it_cannot_check` shows both, and is expected to fail.
-- A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
+A client gives up, and a proxy or a cut swallows its close. Its edit lies in a paused node's socket, or waits there for a leader, and then takes a fresh ticket. We first wrote that this has no fix. That proof covers only an edit that the *network* delays. One that has reached the machine has a date, which the kernel keeps.
 
-### Why the first three stay
+| Option | Verdict |
+|---|---|
+| Refuse an edit if the users have changed since its connection's last reply | Every pool of two connections gets errors in plain use, and a new connection has no last reply. |
+| Send the reply's first byte after the ticket, and wait for its acknowledgement | A closed socket answers with a reset, which is a proof. But every turn then lasts a delayed acknowledgement of 40 ms or more, a refusal can no longer be sent, and a proxy acknowledges anyway. |
+| Refuse any edit that is over 500 ms old | Every election of a leader, and every stall, gives errors. |
+| Compare the record with the one that the process had when the edit came | It misses a user that was made and deleted, and a later edit that changed nothing, such as a rollback to the running code. |
+| **Chosen: the leader keeps the latest arrival for each user and for the libraries** | An edit is refused only if a later one of the same thing has really been ordered. |
 
-**The lost close has no fix.** Take two runs. In one, a client sends an edit, gives up, and sends a later one through another node, while the first is delayed. In the other, a second operator sends that first edit just after the later one was confirmed. The nodes get the same bytes at the same times. The edit must be refused in one run and applied in the other, and the protocol has no field for what its sender had seen.
-The nearest rule refuses an edit if the users have changed since its connection's last reply. Every pool of two connections would then get errors in plain use, and a new connection has no last reply. It is the same with any write whose client gives up.
+The port dates an edit by `TCP_INFO`. Only durations travel, so no two clocks are compared. The users share 61 dates by a hash, which bounds the state. A new leader starts from the time at which it applied the last edit.
+Edits that arrive within 500 ms count as simultaneous. Turns reorder concurrent edits by a few milliseconds, and those must all succeed. An edit that would change nothing is never refused, so any number of servers may load the same library.
 
-**A removed node has no right answer.** It hears of no edit, so it gives one reply in a run where the password was withdrawn and in one where it was not. It could close the connection instead, but a library then raises an error, which a planned removal must not cause. The login gives nothing but redirects.
+## Messages
 
-**Subscribers could be fixed, and nothing was built.**
+A message is no request, so no table checks it.
 
-| Option, weighed on paper | What stands in its way |
+| Option | Verdict |
 |---|---|
 | A subscriber confirms the rules before each batch of messages | A request for each subscriber and batch. A connection asks one question at a time, so one that also blocks would hear nothing. |
-| The courier confirms them once for each round | The most promising. It needs a way to ask a table with no connection, and a second queue so that other subscribers do not wait. |
 | Messages name the rules that they were published under | Four kinds of sender and two formats change, and an expiry's event has no round that could vouch for it. |
 | An edit waits for every member | It then fails while any is away, or trusts a timeout. |
+| **Chosen: the courier confirms them, once for all that it holds** | Named users' messages wait in a second queue, so other subscribers do not. |
+
+The question has no connection, and we first gave it the highest connection number. A shard keeps a row for every number up to the highest, so the node allocated memory until it was taken for dead. It is now number 0, and connections start at 1.
+
+## What is left
+
+- An abandoned edit whose close is lost can still apply last, if it arrives after the later one, or less than 500 ms before. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail. A frozen machine receives nothing, so for it the edit arrives when it wakes.
+- A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
+- A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
+
+### The rest has no fix
+
+Take two runs. In one, a client sends an edit, gives up, and sends a later one through another node, while the network delays the first. In the other, a second operator sends that first edit just after the later one was confirmed. The machines get the same bytes at the same times. The edit must be refused in one run and applied in the other, and the protocol has no field for what its sender had seen. It is the same with any write whose client gives up.
+
+The 500 ms are a choice. With less, concurrent edits of one user would get errors whenever a disk is slow.
 
 ## Tests
 
-`tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`, which also has the two that are expected to fail.
+`tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`, which also has the one that is expected to fail.

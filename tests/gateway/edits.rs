@@ -258,6 +258,43 @@ fn a_node_that_gets_no_maps_takes_no_plain_write_once_its_user_must_watch() {
 }
 
 #[test]
+fn an_edit_that_waited_in_a_paused_process_never_follows_a_later_one_though_no_close_came() {
+    let mut rig = Rig::start(5);
+    let mut gateway = Gateway::start(&rig);
+    // The leader that orders the later edits may be gone when the earlier ones wake.
+    for is_leader_lost in [false, true] {
+        let leader = rig.settle().raft_leader.unwrap();
+        let [paused, other] = [1, 2].map(|it| (leader + it) % 5);
+        let (mut admin, mut gone) =
+            (rig.wire(other), [rig.wire(paused), rig.wire(paused), gateway.wire()]);
+        assert_eq!(load_version(&mut admin, 1), "shop");
+        gone.iter_mut().for_each(|it| assert_eq!(it.call("ping"), "PONG"));
+        rig.cluster.pause(paused).unwrap();
+        gateway.process.pause().unwrap();
+        gone.iter_mut()
+            .zip([SHOP, "acl setuser jobs", "function flush"])
+            .for_each(|(it, line)| it.send(line));
+        // Their clients time out, and make sure elsewhere. Neither edit has anything to change.
+        sleep(Duration::from_secs(1));
+        assert_eq!([admin.call("acl deluser shop"), load_version(&mut admin, 1)], ["0", "shop"]);
+        if is_leader_lost {
+            rig.cluster.kill(leader).unwrap();
+        }
+
+        rig.cluster.resume(paused).unwrap();
+        gateway.process.signal(Signal::CONT).unwrap();
+        let replies = gone.each_mut().map(Wire::receive);
+        until("it answers", || admin.call("acl users").contains("default"));
+        assert!(!admin.call("acl users").contains("shop"), "{replies:?}");
+        assert_says(&admin.call("function list"), "version");
+        assert!(
+            is_leader_lost || !replies[1].contains("later change"),
+            "nobody else has edited it"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug:")]
 fn an_edit_whose_clients_close_is_lost_never_follows_a_later_one() {
     let mut rig = Rig::start(3);

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::types::{Applied, Entry, batch_len};
+use crate::types::{Applied, Entry, batch_len, is_edit};
 use crate::wire::{HOLD, Reply};
 
 /// A node that is further behind, or by more than one batch, gets the whole map.
@@ -22,6 +22,7 @@ pub struct Latest {
     pub applied: Applied,
     /// The entries that led up to `applied`.
     recent: VecDeque<Entry>,
+    edited_at: Option<Instant>,
 }
 
 impl Feed {
@@ -31,6 +32,11 @@ impl Feed {
 
     pub fn next_index(&self) -> u64 {
         self.0.borrow().applied.next_index()
+    }
+
+    /// No edit of the users that it has was committed later.
+    pub fn edited_at(&self) -> Instant {
+        self.0.borrow().edited_at.unwrap_or_else(Instant::now)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Latest> {
@@ -50,8 +56,12 @@ impl Feed {
                 return false;
             }
             entries.retain(|entry| entry.log_id.index >= next);
-            if entries.first().is_none_or(|first| first.log_id.index != next) {
+            let skips = entries.first().is_none_or(|first| first.log_id.index != next);
+            if skips {
                 latest.recent.clear();
+            }
+            if skips || latest.edited_at.is_none() || entries.iter().any(is_edit) {
+                latest.edited_at = Some(Instant::now());
             }
             latest.recent.extend(entries);
             let kept = batch_len(latest.recent.iter().rev().take(MAX_RECENT_ENTRIES));

@@ -11,6 +11,7 @@
 //! crate logs what an operator needs.
 
 mod admission;
+mod arrivals;
 mod broadcasts;
 mod directory;
 mod error;
@@ -65,6 +66,7 @@ use braidstream_replication::{Incarnation, NodeId, PartitionId, Report};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+pub use crate::arrivals::{Arrival, Precedents, Subjects};
 pub use crate::error::{Error, OUTCOME_UNKNOWN, RequestError};
 pub use crate::fencing::LISTENING_TIME;
 use crate::host::{BootRecord, Callers, Disk, Host};
@@ -331,18 +333,19 @@ impl Control {
 
     /// The leader's ticket for one command (N4).
     pub async fn ticket(&self) -> Result<Ticket, RequestError> {
-        self.ask_for_ticket(Question::Ticket).await
+        match self.node().ask(Question::Ticket).await? {
+            Answer::Ticket(ticket) => Ok(ticket),
+            _ => Err(RequestError::NoAnswer),
+        }
     }
 
     /// The same for an edit of the users. Others wait for it, so [order](Self::set_users) one at once.
-    pub async fn turn(&self) -> Result<Ticket, RequestError> {
-        let has_turns = self.process.map.borrow().knows_edits();
-        self.ask_for_ticket(if has_turns { Question::Turn } else { Question::Ticket }).await
-    }
-
-    async fn ask_for_ticket(&self, question: Question) -> Result<Ticket, RequestError> {
-        match self.node().ask(question).await? {
-            Answer::Ticket(ticket) => Ok(ticket),
+    pub async fn turn(&self) -> Result<(Ticket, Precedents), RequestError> {
+        if !self.process.map.borrow().knows_edits() {
+            return Ok((self.ticket().await?, Precedents::default()));
+        }
+        match self.node().ask(Question::Turn).await? {
+            Answer::Turn(ticket, precedents) => Ok((ticket, precedents)),
             _ => Err(RequestError::NoAnswer),
         }
     }
@@ -385,8 +388,17 @@ impl Control {
         self.order(Order::ChangeSite(change)).await.map(drop)
     }
 
-    pub async fn set_users(&self, changes: UserChanges) -> Result<(), RequestError> {
-        self.order(Order::SetUsers(changes)).await.map(drop)
+    /// `arrivals` are those of the edits that `changes` were worked out from.
+    pub async fn set_users(
+        &self,
+        changes: UserChanges,
+        arrivals: Vec<Arrival>,
+    ) -> Result<(), RequestError> {
+        let order = match self.process.map.borrow().knows_edits() {
+            true => Order::Edit(changes, arrivals),
+            false => Order::SetUsers(changes),
+        };
+        self.order(order).await.map(drop)
     }
 
     /// Records a stopped node's new addresses (N2). It is refused until the node has lost its vote,

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::arrivals::{Arrival, Arrivals, Precedents};
+
 pub const TICKET_LIFETIME: Duration = Duration::from_secs(5);
 /// How long an edit keeps the next one waiting. After that, whichever is slower must try again.
 const TURN: Duration = Duration::from_millis(500);
@@ -66,12 +68,14 @@ pub struct Turns {
     pub tickets: Tickets,
     last_issued: Mutex<Option<Ticket>>,
     last_ended: watch::Sender<Option<Ticket>>,
+    /// `None` until the first turn.
+    arrivals: parking_lot::Mutex<Option<Arrivals>>,
 }
 
 impl Turns {
     pub fn new() -> Self {
-        let (last_issued, last_ended) = Default::default();
-        Self { tickets: Tickets::new(), last_issued, last_ended }
+        let (last_issued, last_ended, arrivals) = Default::default();
+        Self { tickets: Tickets::new(), last_issued, last_ended, arrivals }
     }
 
     /// Waits for the turns that were asked for before.
@@ -84,6 +88,18 @@ impl Turns {
         }
         self.last_ended.send_replace(None);
         *last.insert(self.tickets.issue())
+    }
+
+    /// For the turn that has just begun. At the first, `edited_at` covers the earlier leaders' edits.
+    pub fn precedents(&self, edited_at: Instant) -> Precedents {
+        self.arrivals.lock().get_or_insert_with(|| Arrivals::new(edited_at)).precedents()
+    }
+
+    pub fn note(&self, ticket: Ticket, edits: &[Arrival]) {
+        if let Some(arrivals) = self.arrivals.lock().as_mut().filter(|_| self.has_issued(ticket)) {
+            let issued = self.tickets.since + ticket.issued.min(self.tickets.since.elapsed());
+            edits.iter().for_each(|&edit| arrivals.note(edit, issued));
+        }
     }
 
     pub fn has_issued(&self, ticket: Ticket) -> bool {

@@ -59,6 +59,10 @@ pub fn bytes_of(entry: &Entry) -> usize {
     if let EntryPayload::Normal(proposal) = &entry.payload { proposal.bytes } else { 0 }
 }
 
+pub fn is_edit(entry: &Entry) -> bool {
+    matches!(&entry.payload, EntryPayload::Normal(it) if matches!(*it.command, Command::SetUsers(_)))
+}
+
 /// How many of the first entries make one message: at least one, and more only within a bound.
 pub fn batch_len<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
     let mut bytes = 0;

@@ -25,6 +25,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::arrivals::{Arrival, Precedents};
 use crate::broadcasts::Batch;
 use crate::error::RequestError;
 use crate::guard::Runs;
@@ -160,10 +161,15 @@ pub enum Order {
     Rebalance(Rebalance),
     CancelMoves,
     Force(Forcing),
-    Drain { node: NodeId, drained: bool },
+    Drain {
+        node: NodeId,
+        drained: bool,
+    },
     Move(NodeInfo),
     SetUsers(UserChanges),
     ChangeSite(Box<SiteChange>),
+    /// In place of [`Self::SetUsers`], from cluster version 4.
+    Edit(UserChanges, Vec<Arrival>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,6 +180,7 @@ pub enum Answer {
     Plan(Plan),
     Forcing(Forcing),
     Ticket(Ticket),
+    Turn(Ticket, Precedents),
 }
 
 /// What forcing the waiting partitions' elections would do.

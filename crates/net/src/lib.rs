@@ -21,6 +21,7 @@ mod logins;
 mod lookup;
 pub mod mailbox;
 mod poller;
+mod silence;
 mod stream;
 mod tls;
 mod transport;
@@ -41,6 +42,7 @@ pub use crate::holder::{Holder, NODE_NAME, OBSERVER_NAME, name_of_node};
 pub use crate::keepalive::Keepalive;
 pub use crate::lookup::{connect, connect_blocking};
 pub use crate::poller::Poller;
+pub use crate::silence::silence;
 pub use crate::stream::Stream;
 pub use crate::tls::{
     CertificateSummary, FORMER_CA_LABEL, PortTls, TlsError, certificates, former_cas, presenting,

@@ -58,6 +58,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::admin_server::{Admin, MAX_QUEUED_COMMANDS};
+pub use braidstream_control::Subjects;
+
 pub use crate::boot_record::RUNTIME_DIR_VARIABLE;
 use crate::boot_record::{DiskRecord, runtime_dir};
 use crate::client_fence::ClientFence;

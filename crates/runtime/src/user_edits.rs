@@ -9,7 +9,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use braidstream_cluster::{CommandError, UserChanges, Users};
-use braidstream_control::{Control, OUTCOME_UNKNOWN, RequestError, Ticket};
+use braidstream_control::{
+    Arrival, Control, OUTCOME_UNKNOWN, Precedents, RequestError, Subjects, Ticket,
+};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
@@ -18,6 +20,7 @@ const EDIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The edits that wait share one order, until it has this many or is this long.
 const MAX_BATCH_EDITS: usize = 64;
 const MAX_BATCH_BYTES: usize = 256 << 10;
+const OVERTAKEN: &str = "this waited while a later change was made, so nothing was changed";
 
 /// Each record's new words. `None` deletes it.
 pub type Records = BTreeMap<String, Option<Vec<String>>>;
@@ -28,6 +31,10 @@ pub trait UserEdit: Send {
     fn author(&self) -> &str;
     /// Whether its client has stopped waiting, and so may have gone on to a later edit.
     fn is_abandoned(&self) -> bool;
+    /// When it reached this machine.
+    fn arrived_at(&self) -> Instant;
+    /// What it sets, even if that is so already.
+    fn subjects(&self) -> Subjects;
     /// It is asked again whenever another change has come first.
     fn changes(&mut self, users: &Users) -> Result<Records, String>;
     /// Takes a number that [`Users::revision`] has reached once the users have the change.
@@ -53,6 +60,7 @@ pub struct EditTurn {
     pub users: Arc<Users>,
     /// See [`Site::closure`](braidstream_cluster::Site::closure).
     pub closure: Option<String>,
+    pub precedents: Precedents,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,19 +68,20 @@ pub struct EditOrder {
     pub ticket: Ticket,
     pub authors: BTreeSet<String>,
     pub changes: UserChanges,
+    pub arrivals: Vec<Arrival>,
 }
 
 impl EditTurn {
     pub(crate) async fn take(control: &Control) -> Result<Self, RequestError> {
-        let ticket = control.turn().await?;
+        let (ticket, precedents) = control.turn().await?;
         let map = control.maps().borrow().clone();
-        Ok(Self { ticket, users: map.users().clone(), closure: map.site().closure() })
+        Ok(Self { ticket, users: map.users().clone(), closure: map.site().closure(), precedents })
     }
 }
 
 impl EditOrder {
     pub(crate) async fn give(self, control: &Control) -> Result<(), RequestError> {
-        control.with_ticket(self.ticket).set_users(self.changes).await
+        control.with_ticket(self.ticket).set_users(self.changes, self.arrivals).await
     }
 }
 
@@ -105,6 +114,8 @@ fn wait_for<T: Send + 'static>(
 struct Waiting {
     edit: Box<dyn UserEdit>,
     deadline: Instant,
+    /// A turn that was slow to come back makes an edit look older than it is, so it gets a second.
+    has_seemed_overtaken: bool,
 }
 
 /// One thread that makes a process's edits, in the order in which they come. The port bounds them.
@@ -119,10 +130,10 @@ impl UserEditor {
                 queue.push_front(first);
                 queue.extend(arrivals.try_iter());
                 let Err(reason) = edit(&mut leader, &mut queue) else { continue };
-                for Waiting { edit, deadline } in std::mem::take(&mut queue) {
-                    match Instant::now() < deadline && !edit.is_abandoned() {
-                        true => queue.push_back(Waiting { edit, deadline }),
-                        false => edit.finish(Err(EditError::Failed(reason.clone()))),
+                for waiting in std::mem::take(&mut queue) {
+                    match Instant::now() < waiting.deadline && !waiting.edit.is_abandoned() {
+                        true => queue.push_back(waiting),
+                        false => waiting.edit.finish(Err(EditError::Failed(reason.clone()))),
                     }
                 }
                 std::thread::sleep(RETRY_PAUSE);
@@ -133,25 +144,33 @@ impl UserEditor {
     }
 
     pub fn submit(&self, edit: Box<dyn UserEdit>) {
-        self.0.send(Waiting { edit, deadline: Instant::now() + EDIT_TIMEOUT }).ok();
+        let deadline = Instant::now() + EDIT_TIMEOUT;
+        self.0.send(Waiting { edit, deadline, has_seemed_overtaken: false }).ok();
     }
 }
 
 /// Finishes the first edits of the queue. After an error, nothing has changed and they still wait.
 fn edit(leader: &mut impl Leader, queue: &mut VecDeque<Waiting>) -> Result<(), String> {
-    let EditTurn { ticket, mut users, closure } =
+    let EditTurn { ticket, mut users, closure, precedents } =
         leader.take_turn().map_err(|error| format!("{error:#}"))?;
+    let now = Instant::now();
     let (revision, mut outcomes, mut bytes) = (users.revision, Vec::new(), 0);
     let changes = UserChanges { revision, rules: Records::new() };
-    let mut order = EditOrder { ticket, authors: BTreeSet::new(), changes };
-    for Waiting { edit, .. } in queue.iter_mut().take(MAX_BATCH_EDITS) {
+    let mut order = EditOrder { ticket, authors: BTreeSet::new(), changes, arrivals: Vec::new() };
+    for Waiting { edit, has_seemed_overtaken, .. } in queue.iter_mut().take(MAX_BATCH_EDITS) {
+        let arrival = Arrival { subjects: edit.subjects(), age: now - edit.arrived_at() };
+        let is_overtaken = precedents.have_overtaken(arrival);
+        if is_overtaken && !std::mem::replace(has_seemed_overtaken, true) {
+            break;
+        }
+        order.arrivals.push(arrival);
         let records = match &closure {
             Some(closure) => Err(EditError::NotSelling(closure.clone())),
             // A client that still waits now can send its next edit only with a later ticket.
             None if edit.is_abandoned() => Err(EditError::Failed(
                 "the client has closed the connection, so nothing was changed".into(),
             )),
-            None => apply(&mut **edit, &mut users),
+            None => apply(&mut **edit, is_overtaken, &mut users),
         };
         outcomes.push(records.map(|records| {
             order.authors.extend((!records.is_empty()).then(|| edit.author().into()));
@@ -188,11 +207,18 @@ fn edit(leader: &mut impl Leader, queue: &mut VecDeque<Waiting>) -> Result<(), S
 }
 
 /// Makes the edit in `users`, and returns the records that it has really changed.
-fn apply(edit: &mut dyn UserEdit, users: &mut Arc<Users>) -> Result<Records, EditError> {
+fn apply(
+    edit: &mut dyn UserEdit,
+    is_overtaken: bool,
+    users: &mut Arc<Users>,
+) -> Result<Records, EditError> {
     let mut rules = edit.changes(users).map_err(EditError::Invalid)?;
     rules.retain(|name, new| users.by_name.get(name).map(|old| &old.rules) != new.as_ref());
     let changes = UserChanges { revision: users.revision, rules };
     if !changes.rules.is_empty() {
+        if is_overtaken {
+            return Err(EditError::Failed(OVERTAKEN.into()));
+        }
         // No user that has logged in can have been created at this revision.
         let edited = users.edited(&changes, u64::MAX);
         *users = Arc::new(edited.map_err(|error| EditError::Failed(error.to_string()))?);

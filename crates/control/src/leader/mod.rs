@@ -186,7 +186,8 @@ impl Leader {
             }
             Question::Turn => {
                 self.confirm_majority(node).await?;
-                Answer::Ticket(self.turns.begin().await)
+                let ticket = self.turns.begin().await;
+                Answer::Turn(ticket, self.turns.precedents(node.feed.edited_at()))
             }
             Question::Order(ticket, order) => {
                 let answer = self.obey(node, ticket, order).await;

@@ -1,7 +1,7 @@
 //! What the leader does for an operator.
 
 use braidstream_cluster::{
-    Command, CommandError, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance,
+    Command, CommandError, Map, MemberState, Plan, PlanError, PossibleLoss, Rebalance, UserChanges,
     plan_rebalance_within,
 };
 use openraft::impls::ProgressResponder;
@@ -43,11 +43,10 @@ impl Leader {
                 node.feed.latest().execute(&command)?;
                 (command, Answer::Done)
             }
-            Order::SetUsers(changes) => {
-                // Any client can send one, so what the map would refuse is not logged.
-                let command = Command::SetUsers(changes);
-                node.feed.latest().execute(&command)?;
-                (command, Answer::Done)
+            Order::SetUsers(changes) => (checked(node, changes)?, Answer::Done),
+            Order::Edit(changes, arrivals) => {
+                self.turns.note(ticket, &arrivals);
+                (checked(node, changes)?, Answer::Done)
             }
             Order::ChangeSite(change) => (Command::ChangeSite(change), Answer::Done),
             Order::Force(accepted) => return self.force(node, ticket, accepted).await,
@@ -151,6 +150,12 @@ impl Leader {
         let (losses, undecided, without_room) = (plan.losses, plan.undecided, plan.without_room);
         (Forcing { losses, undecided, without_room, uncounted, left_out }, commands.collect())
     }
+}
+
+/// Any client can send an edit, so what the map would refuse is not logged.
+fn checked(node: &Node, changes: UserChanges) -> Result<Command, CommandError> {
+    let command = Command::SetUsers(changes);
+    node.feed.latest().execute(&command).map(|()| command)
 }
 
 /// A certificate names its node's id, so to take a removed id back would revive that node's key.

@@ -32,7 +32,7 @@ fn a_change_that_is_too_large_is_refused_before_it_is_logged() {
         [("a", MAX_USERS_BYTES), ("a", HUGE_BYTES), ("\x01", MAX_USERS_BYTES / 5)]
     {
         let changes = record(0, letter.repeat(count));
-        let outcome = cluster.on(leader, async |it| it.set_users(changes).await);
+        let outcome = cluster.on(leader, async |it| it.set_users(changes, Vec::new()).await);
         assert_eq!(outcome, Err(RequestError::Refused(CommandError::UsersTooLarge)));
     }
     assert!(log_bytes(&cluster, leader) < MAX_USERS_BYTES);
@@ -49,7 +49,7 @@ fn large_entries_go_one_at_a_time_and_do_not_pile_up() {
         eventually("it commits", || {
             let word = format!("{round}{}", "a".repeat(MAX_USERS_BYTES - 100));
             let changes = record(cluster.map(leader).users().revision, word);
-            cluster.on(leader, async |it| it.set_users(changes).await).ok()
+            cluster.on(leader, async |it| it.set_users(changes, Vec::new()).await).ok()
         });
     }
     eventually("the log is short", || {

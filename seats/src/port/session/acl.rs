@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use braidstream_cluster::Users;
 use braidstream_net::audit::Actor;
-use braidstream_runtime::Records;
+use braidstream_runtime::{Records, Subjects};
 
 use super::access::DEFAULT_USER;
 use super::edit::Change;
@@ -261,6 +261,13 @@ impl Change for UserChange {
     fn bytes(&self) -> usize {
         let (Request::Set(_, words) | Request::Delete(words)) = &self.request;
         words.iter().map(|it| size_of::<String>() + it.len()).sum()
+    }
+
+    fn subjects(&self) -> Subjects {
+        match &self.request {
+            Request::Set(name, _) => Subjects::of([name.as_str()]),
+            Request::Delete(names) => Subjects::of(names.iter().map(String::as_str)),
+        }
     }
 
     fn records(&mut self, users: &Users) -> Result<Records, String> {

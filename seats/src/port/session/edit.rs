@@ -1,10 +1,12 @@
 //! A connection's side of an edit of the users or the libraries (rule U1).
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
 
 use braidstream_cluster::Users;
 use braidstream_net::audit::Actor;
-use braidstream_runtime::{EditError, Records, UserEdit};
+use braidstream_net::silence;
+use braidstream_runtime::{EditError, Records, Subjects, UserEdit};
 use mio::net::TcpStream;
 
 use super::blocking::has_hung_up;
@@ -22,6 +24,7 @@ pub(super) trait Change: Send + 'static {
     fn words(&self) -> [&'static str; 2];
     fn needs_admin(&self) -> bool;
     fn bytes(&self) -> usize;
+    fn subjects(&self) -> Subjects;
     /// It is asked again whenever another change has come first. An error is worded to follow `ERR`.
     fn records(&mut self, users: &Users) -> Result<Records, String>;
     /// Logs the change that it has last worked out, and writes its reply.
@@ -38,6 +41,7 @@ struct Edit<C> {
     created: Option<u64>,
     database: Database,
     socket: Weak<TcpStream>,
+    arrived_at: Instant,
     revision: Arc<OnceLock<u64>>,
     respond: Box<dyn FnOnce(Vec<u8>) + Send>,
 }
@@ -47,12 +51,15 @@ impl Session {
         let revision = Arc::<OnceLock<u64>>::default();
         let respond = Box::new(sink.defer_holding(change.bytes()));
         self.await_parts(Purpose::Edit(Revision(revision.clone())), 1, sink);
+        let (socket, dated) = (self.socket(), sink.dispatch.arrival());
+        let last_input = socket.upgrade().and_then(|it| Instant::now().checked_sub(silence(&it)));
         sink.dispatch.shared.gateway.edit_users(Box::new(Edit {
             change,
             actor: self.actor(),
             created: self.account().map(|it| it.created),
             database: self.database,
-            socket: self.socket(),
+            socket,
+            arrived_at: last_input.map_or(dated, |it| it.min(dated)),
             revision,
             respond,
         }));
@@ -92,6 +99,14 @@ impl<C: Change> UserEdit for Edit<C> {
 
     fn is_abandoned(&self) -> bool {
         self.socket.upgrade().is_none_or(|it| has_hung_up(&it))
+    }
+
+    fn arrived_at(&self) -> Instant {
+        self.arrived_at
+    }
+
+    fn subjects(&self) -> Subjects {
+        self.change.subjects()
     }
 
     fn changes(&mut self, users: &Users) -> Result<Records, String> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use braidstream_cluster::Users;
 use braidstream_net::audit::Actor;
-use braidstream_runtime::Records;
+use braidstream_runtime::{Records, Subjects};
 
 use super::edit::Change;
 use super::gather::{Purpose, decode};
@@ -123,6 +123,10 @@ impl Change for LibraryChange {
             Request::Delete(name) => name.len(),
             Request::Flush => 0,
         }
+    }
+
+    fn subjects(&self) -> Subjects {
+        Subjects::of([Users::LIBRARY_PREFIX])
     }
 
     fn records(&mut self, users: &Users) -> Result<Records, String> {
