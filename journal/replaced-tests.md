@@ -495,3 +495,9 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 | The new step that ends a site's blindness does not count as opening that site. | It opens nothing. As an opening it made the checks forget a recovery just before it (seed 19815). |
 | The operator knows the advice about a third site, and promotes. | Seed 11313 failed since the operator could not read that error. The advice must still lead to one seller. |
 `a_copy_supplies_a_hash_of_25_mib` was an expected failure. An excerpt now comes in pages, so it counts the 100 rows in those.
+## Old rules at subscribers and removed nodes
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit`, an expected failure | With the fix, each of its ten rounds waited until the node gave up on the rules. Any error passed, a timeout too. | The cut ends 200 ms after the messages. It demands a close with no message. |
+| `a_removed_node_takes_no_password_that_it_cannot_check`, an expected failure | It read a reply to the login, where the fix closes the connection. | It demands that close, for `AUTH` and `HELLO`. A connection that logged in earlier still gets no data. |
