@@ -13,8 +13,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - If bad sectors hit a copy's log, and its last good peer is lost while repairing it, a forced election [loses the later writes](k01-080-damage-costs-later-writes.md) that it had yet to get.
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- A sharded subscriber can miss a gateway's first messages in silence, if that dies together with a node that was cut off just before their link. [More](new-first-sharded-message-dies-unnoticed.md)
-- A late change of users can undo a later one if its client's close is lost. Subscribers and removed nodes can go by old rules for a while. [More](../one-order-of-rules.md#what-is-left)
+- An abandoned change of users can undo a later one, if the network delays it and loses its close. No fix exists. [More](../one-order-of-rules.md#what-is-left)
 - A switchover moves a key's `PEXPIRETIME` by the link's delay, if that is over 20 ms. [More](k07-080-switchover-moves-expiries.md)
 
 ### Full and hung disks
