@@ -47,7 +47,6 @@ Seed 5001396 of an earlier search ended with a bad block that was not replaced.
 - Beside a replica of 32 MiB and large renewals, one kill stopped a bystander for 6 to 7 s, on 0.8.0 too.
 - A gateway warns of a damaged CA file only when it next connects.
 - `a_crowd_of_new_costly_connections_does_not_delay_a_newcomer` fails about one run in five on a crowded machine, on 0.8.0 too.
-- `mend` in the middle of an upgrade records no loss for standbys. Other libraries of 0.8.0 may pass the new limits at a restore.
 - Lookups on a hung or failing disk, bad blocks met while taking fingerprints, a damaged log just after it was freed early, and collectors while members change.
 - In an overload, a pipelined `WATCH` takes 0.6 s, against 0.13 on 0.8.0. `chaos sick late-packets` once named its node late, while verdicts waited for room.
 - On eight servers, `status` never called the cluster healthy after a fault under the sale, and named an overloaded server.

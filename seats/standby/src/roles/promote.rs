@@ -118,9 +118,15 @@ pub fn forget(cluster: &dyn Control) -> Result<bool> {
 
 /// Before `mend` gives up keys that others may have: followers then stop and ask, and `tail` and backups warn.
 pub fn announce_loss(cluster: &dyn Control) -> Result<()> {
-    cluster.update(|change, own| {
+    let announced = cluster.update(|change, own| {
         change.site.losses += 1;
         Ok(!own.site.is_standby())
     })?;
+    let Site { has_standby, losses, .. } = cluster.confirm()?.site;
+    require!(
+        !has_standby || losses >= announced.site.losses,
+        "the standby may have those keys, and would give them up too, since some nodes have yet to be \
+         upgraded. Promote the standby, finish the upgrade, or stop the follower and run `standby forget`"
+    );
     Ok(())
 }

@@ -28,6 +28,8 @@ pub enum Verb {
     /// Of `--node`.
     Promote,
     Lost,
+    /// At `--source`, as `mend` does.
+    AnnounceLoss,
 }
 
 /// Dropping it kills the command.
@@ -118,6 +120,7 @@ impl Line {
             Verb::Cancel => roles.cancel_switch().map(drop),
             Verb::Promote => roles::promote(&standby, |_| Ok(source)).map(drop),
             Verb::Lost => roles.fence_old_source().map(drop),
+            Verb::AnnounceLoss => roles::announce_loss(&source),
         };
         let mut world = self.turn()?;
         let said = result.as_ref().map_or_else(|it| format!("{it:#}"), |()| "done".into());

@@ -12,12 +12,32 @@ mod world;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::thread;
+
+use parking_lot::Mutex;
+
+use crate::commands::{Process, Verb};
+use crate::world::{Cluster, World};
 
 fn seeds() -> Range<u64> {
     let text = std::env::var("SEEDS").unwrap_or("0..2000".into());
     let (first, end) = text.split_once("..").expect("SEEDS is a range, such as 0..100");
     first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn a_source_in_mid_upgrade_gives_up_no_keys_that_its_standby_has() {
+    let mend = |version, has_standby| {
+        let world = Arc::new(Mutex::new(World::new(0)));
+        world.lock().clusters[0] = Cluster::of_version(0, 1, version);
+        if has_standby {
+            Process::start(&world, Verb::Follow(1), 0).finish().unwrap();
+        }
+        Process::start(&world, Verb::AnnounceLoss, 0).finish().map_err(|it| it.to_string())
+    };
+    assert!(mend(3, true).unwrap_err().contains("finish the upgrade"));
+    assert_eq!([mend(3, false), mend(4, true)], [Ok(()), Ok(())]);
 }
 
 #[test]

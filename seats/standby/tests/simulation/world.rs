@@ -79,11 +79,15 @@ fn members(site: usize) -> Vec<NodeInfo> {
 
 impl Cluster {
     fn new(site: usize, lineage: u64) -> Self {
+        Self::of_version(site, lineage, CLUSTER_VERSION)
+    }
+
+    pub fn of_version(site: usize, lineage: u64, version: u32) -> Self {
         let mut map = Map::default();
         for command in [
             Command::Bootstrap { members: members(site), partitions: 1 },
             Command::SetLineage(Lineage::new(LineageId(lineage))),
-            Command::RaiseClusterVersion(CLUSTER_VERSION),
+            Command::RaiseClusterVersion(version),
         ] {
             map.apply(&command).unwrap();
         }
