@@ -61,7 +61,8 @@ fn a_cluster_that_was_killed_serves_without_one_node_but_not_from_an_old_disk() 
 #[test]
 fn through_a_gateway_no_write_applies_twice_or_out_of_order() {
     let kinds = "kill,pause-leader,cut-one-way,power-loss-all,empty-disk";
-    assert!(pass_with(6, kinds, "--cuts hold --gateway").contains("through the gateway"));
+    let text = pass_with(6, kinds, "--cuts hold --gateway");
+    assert!(text.contains("through the gateways") && !text.contains(" 0 stops"), "{text}");
 }
 
 #[test]

@@ -11,9 +11,9 @@ use braidstream_cluster::COPIES;
 use braidstream_config::ByteSize;
 use braidstream_local::{Plan, Scratch};
 use braidstream_runtime::admin::Admin;
-use braidstream_seats::gateway::{Gateway, Options};
 use clap::{ValueEnum, value_parser};
 
+use crate::gateways::{Gateways, use_gateways};
 use crate::history::Writer;
 use crate::lab::Lab;
 use crate::nemesis::{Cuts, Kind, Nemesis};
@@ -56,8 +56,8 @@ struct LabArgs {
     #[arg(long, value_name = "SIZE", default_value = "0")]
     sold: ByteSize,
 
-    /// Also count through a gateway, and check that each write applies once and in order. In trials
-    /// its clients may see no error
+    /// Also check counters, hashes, WATCH, blocking reads and cached reads through two gateways, and
+    /// stop and pause those. In trials they keep running, and their clients may see no error
     #[arg(long)]
     gateway: bool,
 
@@ -191,32 +191,20 @@ enum Faults {
     Overlapping,
 }
 
-fn count_through_gateway(
-    admin: Admin,
-    faults: Faults,
+fn behind_gateways(
+    gateways: Gateways,
+    (faults, seed): (Faults, u64),
     meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
-    listener.set_nonblocking(true)?;
-    let (access, threads, max_connections) = (Default::default(), 2, 100);
-    let options = Options {
-        admin,
-        access,
-        database: Default::default(),
-        cluster_address: None,
-        threads,
-        max_connections,
-        memory_limit: 1 << 30,
-    };
-    let _gateway = Gateway::start(&listener, options)?;
-    let (tally, outcome) = crate::count_through(&listener.local_addr()?.to_string(), meanwhile)?;
-    let crate::Tally { replies, refused, ambiguous } = tally;
-    let text =
-        format!("through the gateway: {replies} replies, {refused} refused, {ambiguous} ambiguous");
+    let may_fail = faults == Faults::Overlapping;
+    let (tally, outcome) = use_gateways(gateways, may_fail.then_some(seed), meanwhile)?;
+    let text = format!("through the gateways: {tally}");
     eprintln!("{text}");
-    let errors = refused + ambiguous;
-    ensure!(replies > errors && (errors == 0 || faults == Faults::Overlapping), text);
-    outcome
+    let errors = tally.refused + tally.ambiguous;
+    let has_worked = tally.watched_sales.min(tally.jobs).min(tally.invalidations) > 0;
+    outcome?;
+    ensure!(has_worked && tally.replies > errors && (errors == 0 || may_fail), text);
+    Ok(())
 }
 
 fn in_lab(
@@ -243,10 +231,13 @@ fn in_lab(
         args.nodes,
         folder.path().display()
     );
+    let seed = load.seed;
     crate::record::record(&nemesis.lab.cluster.admin(), load, history, None, || {
-        let admin = nemesis.lab.cluster.admin();
         let outcome = match args.gateway {
-            true => count_through_gateway(admin, faults, || script(&mut nemesis)),
+            true => {
+                Gateways::start(nemesis.lab.binary(), folder.path(), nemesis.lab.cluster.admin())
+                    .and_then(|it| behind_gateways(it, (faults, seed), || script(&mut nemesis)))
+            }
             false => script(&mut nemesis),
         };
         nemesis.read_logs().and(outcome)

@@ -5,14 +5,14 @@
 
 mod check;
 mod command;
+mod gateways;
 pub mod history;
 pub mod lab;
 mod nemesis;
 mod record;
 mod sick;
-mod tally;
 
 pub use check::{Findings, Promise, check};
 pub use command::{FaultArgs, RecordArgs, TrialArgs, check_file, record, run_faults, run_trials};
+pub use gateways::{Tally, count_through};
 pub use sick::{SickArgs, run_sick};
-pub use tally::{Tally, count_through};
