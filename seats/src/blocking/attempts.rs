@@ -32,6 +32,8 @@ pub struct Attempts {
     pub(super) only_looks: bool,
     /// Its gateway has asked for that before, so it takes only what it has been shown.
     pub(super) has_looked: bool,
+    /// How often in a row all that it was shown had gone, and more had come.
+    pub(super) misses: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,6 +102,7 @@ impl Attempts {
             skips_line: false,
             only_looks: false,
             has_looked: false,
+            misses: 0,
         }
     }
 

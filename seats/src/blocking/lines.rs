@@ -13,6 +13,9 @@ use crate::table::stream::Id;
 /// How many of a line's first waiters are woken at once. Each that leaves lets in the next, so this
 /// only bounds the work of one evaluation.
 const WAKE_WINDOW: usize = 128;
+/// After so many [misses](Attempts::misses) a gateway's waiter takes what there is. Its list turns over
+/// faster than a round trip, so it would never find what it was shown.
+const MAX_MISSES: u8 = 2;
 
 #[derive(Default)]
 pub struct Lines {
@@ -153,8 +156,14 @@ impl Lines {
             line.and_then(|it| it.stock.as_ref()).is_some_and(|it| it.has_any_for(number))
         };
         let Some((attempts, _)) = self.waiters.get_mut(&number) else { return false };
+        if needs.is_empty() {
+            attempts.misses = 0;
+            return false;
+        }
         // It stays so, or an evaluation that is repeated would take what the first has shown.
-        attempts.only_looks |= attempts.has_looked && !needs.iter().all(is_left);
+        if !attempts.only_looks && attempts.misses < MAX_MISSES && !needs.iter().all(is_left) {
+            (attempts.only_looks, attempts.misses) = (true, attempts.misses + 1);
+        }
         attempts.only_looks
     }
 

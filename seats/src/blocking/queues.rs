@@ -42,7 +42,7 @@ impl WaitQueues {
             return false;
         }
         let supplied = Vec::from_iter(needs.iter().filter(|it| it.takes() && it.supply(txn) > 0));
-        !supplied.is_empty() && waiter.lines.lock().only_looks(waiter.number, &supplied)
+        waiter.lines.lock().only_looks(waiter.number, &supplied)
     }
 
     /// Ends the evaluation of an attempt.

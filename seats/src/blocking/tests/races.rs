@@ -1,7 +1,7 @@
 //! Orders of events that have gone wrong on real nodes.
 
 use super::*;
-use crate::blocking::{Need, Want};
+use crate::blocking::{Need, Terms, Want};
 use crate::table::Kind;
 
 #[test]
@@ -66,4 +66,32 @@ fn a_waiter_keeps_its_place_while_its_pop_waits_for_the_write_budget() {
     };
     assert!(is_in_order(None));
     assert!(is_in_order(Some(Fault::Repeated)), "it left its queue for a pop that was dropped");
+}
+
+/// Whether a gateway's waiter takes an element at its last attempt. Before each but the first, all that it
+/// was shown goes, and this many elements come.
+fn takes_after_turnovers(pushes: &[u32]) -> bool {
+    let mut world = World::default();
+    world.push(KEYS[0], 1);
+    world.block(&KEYS[..1]);
+    let (number, program) = world.sent.lock().remove(0);
+    let waiter = world.clients[&number].waiter.clone();
+    waiter.set_terms(Terms { is_last: false, only_looks: true });
+    let mut reply = world.evaluate(&program).0;
+    for &count in pushes {
+        assert!(popped(&reply).is_none(), "it has taken one too soon");
+        let (_, change) = world.command(&format!("DEL {}", KEYS[0]));
+        world.commit(&change);
+        (0..count).for_each(|_| world.push(KEYS[0], 1));
+        waiter.set_terms(Terms::default());
+        reply = world.evaluate(&program).0;
+    }
+    popped(&reply).is_some()
+}
+
+#[test]
+fn a_gateways_waiter_does_not_starve_beside_a_list_that_turns_over() {
+    assert!(!takes_after_turnovers(&[1, 1]));
+    assert!(takes_after_turnovers(&[1, 1, 1]));
+    assert!(!takes_after_turnovers(&[1, 1, 0, 1]), "a list that runs empty is no such list");
 }
