@@ -53,7 +53,7 @@ fn with_no_cluster_it_refuses_and_goes_on() {
     let mut client = gateway.wire();
     assert_eq!(client.call("incr sold"), "1");
     rig.cluster.kill_all().unwrap();
-    assert_says(&client.call("get sold"), "-TRYAGAIN");
+    assert_says(&client.call("get sold"), "-TRYAGAIN the gateway reaches no node");
     assert_eq!(client.call("ping"), "PONG");
     rig.start_all();
     assert_eq!(client.call("incr sold"), "2");
@@ -71,7 +71,6 @@ fn it_stops_cleanly() {
 
 /// Three of the five voters go on with the map, and the other four nodes with the sales.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn in_a_split_a_gateway_serves_the_keys_that_the_nodes_do() {
     let mut rig = braidstream_rig::Setup::nodes(7).partitions(32).shim_and_proxies().start();
     let status = rig.wait_until(|it| it.nodes.iter().all(|node| node.raft_voters.len() == 5));
@@ -86,5 +85,5 @@ fn in_a_split_a_gateway_serves_the_keys_that_the_nodes_do() {
     let mut writes = (0..32).map(|partition| format!("SET {} ada", rig.key(partition, "seat")));
     let served = writes.find(|write| many.iter_mut().any(|node| node.call(write) == "OK"));
     let write = served.expect("the nodes serve");
-    assert_eq!(gateway.wire().call(&write), "OK", "known bug: it goes by the map of the three");
+    assert_eq!(gateway.wire().call(&write), "OK", "it goes by the map of the three");
 }

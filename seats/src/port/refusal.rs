@@ -74,6 +74,15 @@ pub(crate) fn encode(
             "TRYAGAIN this node is still loading; nothing was applied".into()
         }
         Refusal::Standby => shared.closure(),
+        // A gateway cannot tell a partition that has stopped from its own link that is cut.
+        Refusal::Unavailable if shared.is_gateway() => {
+            "TRYAGAIN the gateway reaches no node that can serve this now; nothing was applied"
+                .into()
+        }
+        Refusal::Ambiguous if shared.is_gateway() => {
+            "AMBIGUOUS the gateway has not learned what became of the write; it may still apply"
+                .into()
+        }
         _ => refusal.message(),
     };
     let mut reply = Vec::new();

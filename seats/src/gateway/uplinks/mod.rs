@@ -98,7 +98,7 @@ struct Attempt {
 }
 
 impl Atlas {
-    fn follow(&mut self, version: u64, chart: Chart, cluster: &Cluster) -> Result<()> {
+    fn follow(&mut self, version: u64, mut chart: Chart, cluster: &Cluster) -> Result<()> {
         let is_ours =
             chart.lineage == self.chart.lineage || chart.replaces.contains(&self.chart.lineage);
         ensure!(
@@ -106,6 +106,7 @@ impl Atlas {
             "it is of another cluster, or of one that was replaced; restart the gateway to use it"
         );
         if version > self.version {
+            chart.keep_unreplaced_actives(&self.chart.routes);
             leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
             if self.is_shown {
                 cluster.show(&chart, chart.front != self.chart.front);
