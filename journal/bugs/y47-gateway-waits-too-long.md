@@ -1,6 +1,6 @@
 # Y47: a gateway's pipeline waits 40 s, and its `RANDOMKEY` 20 s
 
-Rank 2, fixed but for keys in memory. Two testers, both models, found it.
+Rank 2. Fixed. Two testers, both models, found it.
 
 **How it showed.** In an outage, 10,000 pipelined `SET`s were refused in four waves of 10 s. `RANDOMKEY` in an empty database 0 took 20 s beside a million keys of database 1.
 
@@ -12,4 +12,4 @@ Rank 2, fixed but for keys in memory. Two testers, both models, found it.
 
 **Cost.** None.
 
-**What is left.** Keys in memory have no such order. A scan still takes a step for each few hundred of another database's there. The tester's case now takes 1.6 s at the gateway, and 2.0 s at a node, on a crowded machine. Trusting the database's count of keys would end an empty one's scan at once, but a wrong count would then hide keys. `a_scan_of_one_database_skips_the_others_keys_in_memory` is expected to fail.
+**Keys in memory** have no such order, so a scan took a step for each page of another database's. Where databases share a table, a step now goes through up to 128 pages, until it has about a page's worth of its own keys. Trusting the database's count of keys would end an empty one's scan at once, but a wrong count would then hide keys. Here the count only decides the size of a step. The test is `a_scan_of_one_database_skips_the_others_keys_in_memory`.

@@ -21,6 +21,12 @@ pub(super) const SCAN_STEP_BYTES: usize = 1 << 20;
 /// A step in memory may read this many times as much of the values that its keys have replaced.
 const READ_PER_STEP_BYTE: usize = 16;
 
+/// Where databases share a table, a step goes through up to this many pages...
+const MAX_SHARED_PAGES: usize = 128;
+/// ...until its own keys have cost this much, with this for each beside its bytes.
+const ENOUGH_COST: usize = 16 << 10;
+const KEY_COST: usize = 128;
+
 /// In a position: the rest is a bookmark in the runs.
 const IN_RUNS: u32 = 1 << BOOKMARK_BITS;
 /// In a position among the pages: earlier steps have left keys to the runs.
@@ -60,7 +66,7 @@ impl<'table> Txn<'table, '_> {
         self.scan_for(None, cursor, visit)
     }
 
-    /// With a database, it skips most of the others' keys on disk.
+    /// With a database, it skips the others' keys in memory, and most of those on disk.
     pub fn scan_for(
         &mut self,
         database: Option<Database>,
@@ -98,12 +104,12 @@ impl<'table> Txn<'table, '_> {
         let position = if is_ours { cursor as u32 % (1 << SCAN_POSITION_BITS) } else { 0 };
         let next = match table.items.residency.cold() {
             // A snapshot has replaced the table that had the runs.
-            None if position >= RELIES_ON_RUNS => self.scan_page(0, &mut visit),
-            None => self.scan_page(position, &mut visit),
+            None if position >= RELIES_ON_RUNS => self.scan_pages(0, database, &mut visit),
+            None => self.scan_pages(position, database, &mut visit),
             Some(disk) if position >= IN_RUNS => {
                 self.scan_runs(disk, Some(position - IN_RUNS), database, visit)
             }
-            Some(disk) => match self.scan_page(position % RELIES_ON_RUNS, &mut visit) {
+            Some(disk) => match self.scan_pages(position % RELIES_ON_RUNS, database, &mut visit) {
                 Some(next) => Some(RELIES_ON_RUNS | next),
                 None => self.scan_runs(disk, None, database, visit),
             },
@@ -111,11 +117,37 @@ impl<'table> Txn<'table, '_> {
         next.map_or(0, |next| origin << SCAN_POSITION_BITS | u64::from(next))
     }
 
-    fn scan_page(&mut self, position: u32, mut visit: impl FnMut(&[u8], Entry)) -> Option<u32> {
+    fn scan_pages(
+        &mut self,
+        mut position: u32,
+        database: Option<Database>,
+        mut visit: impl FnMut(&[u8], Entry),
+    ) -> Option<u32> {
+        let table = self.base.table;
+        let has_others = |it| table.metadata.key_counts.of(it, table.len()) < table.len();
+        let pages = if database.is_some_and(has_others) { MAX_SHARED_PAGES } else { 1 };
+        let mut cost = 0;
+        for _ in 0..pages {
+            position = self.scan_page(position, database, &mut cost, &mut visit)?;
+            if cost >= ENOUGH_COST {
+                break;
+            }
+        }
+        Some(position)
+    }
+
+    fn scan_page(
+        &mut self,
+        position: u32,
+        database: Option<Database>,
+        total_cost: &mut usize,
+        mut visit: impl FnMut(&[u8], Entry),
+    ) -> Option<u32> {
         let (base, table) = (self.base, self.base.table);
+        let is_wanted = move |key: &Key| database.is_none_or(|it| Database::of(key.bytes) == it);
         let keys_under = |mask: u32| {
             let committed = table.items.page(position).slots().filter_map(Slot::key);
-            let is_here = move |key: &Key| (key.hash ^ position) & mask == 0;
+            let is_here = move |key: &Key| (key.hash ^ position) & mask == 0 && is_wanted(key);
             let uncommitted =
                 base.pending_keys().filter(is_here).filter(|key| table.items.get(*key).is_none());
             committed.filter(is_here).chain(uncommitted)
@@ -126,12 +158,14 @@ impl<'table> Txn<'table, '_> {
         };
         // A page of long keys takes several steps, so a position can be inside a page.
         let mut mask = table.items.page_mask(position) | ((position + 1).next_power_of_two() - 1);
-        while mask.count_ones() < PAGE_BITS
-            && keys_under(mask).map(cost).sum::<usize>() > SCAN_STEP_BYTES
-        {
+        let measure = |mask| keys_under(mask).fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + cost(it)));
+        let (mut keys, mut bytes) = measure(mask);
+        while mask.count_ones() < PAGE_BITS && bytes > SCAN_STEP_BYTES {
             mask = mask << 1 | 1;
+            (keys, bytes) = measure(mask);
         }
-        let is_here = |key: &Key| (key.hash ^ position) & mask == 0;
+        *total_cost += keys * KEY_COST + bytes;
+        let is_here = |key: &Key| (key.hash ^ position) & mask == 0 && is_wanted(key);
 
         for write in self.scratch.writes().iter().filter(|write| is_here(&write.key())) {
             if let Some(entry) = write.entry(|| base.entry(write.key())) {

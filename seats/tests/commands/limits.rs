@@ -177,13 +177,22 @@ fn parsing_a_number_counts_as_work_even_if_the_command_then_fails() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_scan_of_one_database_skips_the_others_keys_in_memory() {
     use braidstream_seats::{Database, table::Scratch};
-    let mut session = Session::default();
+    let (mut session, mut scratch) = (Session::default(), Scratch::default());
+    session.table = braidstream_seats::table::Table::with_notes();
     session.database = Database::new(1).unwrap();
     (0..10_000).for_each(|it| _ = session.say(&format!("SET {it} v")));
-    let mut scratch = Scratch::default();
     let cursor = session.table.begin(0, &mut scratch).scan_for(Some(Database::ZERO), 0, |_, _| {});
-    assert!(cursor == 0, "known bug: an empty database takes as many steps as its neighbour");
+    assert_eq!(cursor, 0, "an empty database takes as many steps as its neighbour");
+
+    session.database = Database::ZERO;
+    (0..1_000).for_each(|it| _ = session.say(&format!("SET {it} v")));
+    let (mut found, mut steps, mut cursor) = (0, 0, 0);
+    while steps == 0 || cursor != 0 {
+        let mut txn = session.table.begin(0, &mut scratch);
+        (cursor, steps) =
+            (txn.scan_for(Some(Database::ZERO), cursor, |_, _| found += 1), steps + 1);
+    }
+    assert!(found == 1_000 && (4..=10).contains(&steps), "{found} keys in {steps} steps");
 }

@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use braidstream_log::run::{Entry, Run};
 
@@ -29,6 +30,8 @@ const BOOKMARKS_PER_SCAN: usize = 2;
 /// ...up to either of these.
 const MAX_BOOKMARKS: usize = 8 << 10;
 const MAX_BOOKMARK_BYTES: usize = 256 << 10;
+/// Past those, a scan that has missed its own waits for a place. One that is this old is free again.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
 /// One count for all tables, so that a table never mistakes the cursor of one that it has replaced.
 static NEXT_BOOKMARK: AtomicU32 = AtomicU32::new(0);
@@ -46,6 +49,7 @@ struct Bookmark {
     /// The one that its step began at, which is kept in case that step's reply is lost.
     previous: Option<u32>,
     next_key: Vec<u8>,
+    made_at: Instant,
     /// Its step was the scan's last. That may yet be repeated, so it stays while there is room.
     has_ended: bool,
 }
@@ -62,6 +66,24 @@ impl Bookmarks {
         Some(next_key)
     }
 
+    /// Whether a further scan would push out one that is under way. If each that had lost its place
+    /// took another's, none would end.
+    fn are_all_in_use(&self) -> bool {
+        let all = self.all.borrow();
+        let in_use = all.iter().filter(|it| !it.has_ended);
+        let Some(oldest) = in_use.clone().next() else { return false };
+        let (count, bytes) = in_use.fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + it.next_key.len()));
+        let has_room = count + BOOKMARKS_PER_SCAN <= MAX_BOOKMARKS
+            && bytes + BOOKMARKS_PER_SCAN * bytes / count <= MAX_BOOKMARK_BYTES;
+        !has_room && oldest.made_at.elapsed() < ABANDONED_AFTER
+    }
+
+    /// The key that a step starts at. `None` if it must wait, and try the same bookmark again.
+    fn start(&self, bookmark: Option<u32>) -> Option<Vec<u8>> {
+        let Some(number) = bookmark else { return Some(Vec::new()) };
+        self.resume(number).or_else(|| (!self.are_all_in_use()).then(Vec::new))
+    }
+
     fn add(&self, previous: Option<u32>, next_key: &[u8]) -> u32 {
         let mut all = self.all.borrow_mut();
         // A step that is repeated must not crowd out other scans, or its own start.
@@ -70,7 +92,8 @@ impl Bookmarks {
             return same.number;
         }
         let number = NEXT_BOOKMARK.fetch_add(1, Relaxed) % (1 << BOOKMARK_BITS);
-        all.push_back(Bookmark { number, previous, next_key: next_key.to_vec(), has_ended: false });
+        let (next_key, made_at) = (next_key.to_vec(), Instant::now());
+        all.push_back(Bookmark { number, previous, next_key, made_at, has_ended: false });
         let limit = MAX_BOOKMARKS.min(USUAL_BOOKMARKS + BOOKMARKS_PER_SCAN * self.misses.get());
         while all.len() > limit
             || all.iter().map(|it| it.next_key.len()).sum::<usize>() > MAX_BOOKMARK_BYTES
@@ -106,7 +129,7 @@ impl Disk {
         bookmark: Option<u32>,
         database: Option<Database>,
     ) -> (Vec<&[u8]>, Option<u32>) {
-        let from = bookmark.and_then(|it| self.bookmarks.resume(it)).unwrap_or_default();
+        let Some(from) = self.bookmarks.start(bookmark) else { return (Vec::new(), bookmark) };
         let (keys, next) = self.live_keys_from(&from);
         let next =
             next.and_then(|key| database.map_or(Some(key.into()), |it| it.first_own_from(key)));
@@ -175,12 +198,13 @@ mod tests {
 
     const KEY_BYTES: usize = 128;
 
-    /// Whether so many scans of 20 steps end, if they take turns.
-    fn all_end(scans: usize) -> bool {
+    /// Whether so many scans of 20 steps end, if they take turns for so many rounds.
+    fn all_end(scans: usize, rounds: usize) -> bool {
         let (bookmarks, mut cursors) = (Bookmarks::default(), vec![None; scans]);
-        for _ in 0..30 {
+        for _ in 0..rounds {
             cursors.retain_mut(|cursor| {
-                let step = cursor.and_then(|it| bookmarks.resume(it)).map_or(0, |key| key[0]);
+                let Some(key) = bookmarks.start(*cursor) else { return true };
+                let step = key.first().copied().unwrap_or(0);
                 match step {
                     20 => bookmarks.end(*cursor),
                     _ => *cursor = Some(bookmarks.add(*cursor, &[step + 1; KEY_BYTES])),
@@ -197,13 +221,24 @@ mod tests {
         let bookmarks = Bookmarks::default();
         let numbers = Vec::from_iter((0..100).map(|_| bookmarks.add(None, b"seat:256")));
         assert!(numbers.into_iter().all(|it| bookmarks.resume(it).is_some()));
-        [100, 150, 1_000].into_iter().for_each(|scans| assert!(all_end(scans), "{scans} scans"));
+        [100, 150, 1_000]
+            .into_iter()
+            .for_each(|scans| assert!(all_end(scans, 30), "{scans} scans"));
     }
 
     #[test]
-    #[should_panic(expected = "known bug:")]
     fn scans_go_on_though_their_bookmarks_pass_the_bound() {
         let scans = 1 + MAX_BOOKMARK_BYTES / KEY_BYTES;
-        assert!(all_end(scans), "known bug: scans lose their bookmarks, and start again");
+        // Those that lose theirs come after the others.
+        assert!(all_end(scans, 2 * 30) && all_end(2 * scans, 4 * 30));
+    }
+
+    #[test]
+    fn no_scan_waits_for_those_that_were_given_up() {
+        let bookmarks = Bookmarks::default();
+        let [lost, ..] = [(); 5].map(|()| bookmarks.add(None, &[0; MAX_BOOKMARK_BYTES / 4]));
+        assert_eq!(bookmarks.start(Some(lost)), None);
+        bookmarks.all.borrow_mut()[0].made_at -= ABANDONED_AFTER;
+        assert_eq!(bookmarks.start(Some(lost)), Some(Vec::new()));
     }
 }
