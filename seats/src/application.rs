@@ -456,4 +456,10 @@ impl braidstream_node::Table for Table {
     fn key_count(&self) -> u64 {
         self.len() as u64
     }
+
+    /// The other databases exist only at a gateway.
+    #[inline]
+    fn reachable_key_count(&self) -> u64 {
+        self.metadata.key_counts.of(crate::Database::ZERO, self.len()) as u64
+    }
 }

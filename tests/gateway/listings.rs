@@ -69,3 +69,15 @@ fn info_gives_no_count_of_keys_rather_than_a_wrong_one() {
     assert_eq!(client.call("set seat ada"), "OK");
     assert_eq!(client.call("info keyspace"), "# Keyspace\r\n");
 }
+
+#[test]
+fn a_nodes_info_counts_only_the_keys_of_database_0() {
+    let rig = Setup::nodes(1).start();
+    let gateway = Gateway::start(&rig);
+    let mut client = gateway.wire();
+    for line in ["select 1", "mset a 1 b 2 c 3", "select 0", "set seat ada"] {
+        assert_eq!(client.call(line), "OK");
+    }
+    let info = || rig.wire(0).call("info keyspace");
+    braidstream_rig::until("it counts the seat alone", || info() == "# Keyspace\r\ndb0:keys=1\r\n");
+}

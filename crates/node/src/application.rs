@@ -291,6 +291,11 @@ pub trait Table: Sized + Send + 'static {
     fn key_count(&self) -> u64 {
         0
     }
+
+    /// How many of those a node's own clients can reach, if the table keeps others apart.
+    fn reachable_key_count(&self) -> u64 {
+        self.key_count()
+    }
 }
 
 /// Keeps the writes that follow a gap in the log. It leaves its table as that is.

@@ -357,6 +357,8 @@ pub struct Usage {
     pub compacted: u32,
     /// In the partitions that are open to requests.
     pub keys: u64,
+    /// See [`Table::reachable_key_count`].
+    pub reachable_keys: u64,
     pub stale_reads: u64,
     pub expiries: u64,
     pub refusals: Refusals,

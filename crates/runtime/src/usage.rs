@@ -18,7 +18,7 @@ pub struct NodeUsage {
     /// What the tables take, replicas included.
     pub memory_bytes: u64,
     pub resident_bytes: u64,
-    /// In the partitions that the node serves.
+    /// Those that its own clients can reach, in the partitions that the node serves.
     pub keys: u64,
     pub expired_keys: u64,
     pub user_time: Duration,
@@ -34,7 +34,7 @@ pub async fn keep_current<T: Table>(latest: Arc<Mutex<NodeUsage>>, link: Outbox<
         *latest.lock() = NodeUsage {
             memory_bytes: tables.memory_bytes,
             resident_bytes: crate::memory::resident_bytes(),
-            keys: tables.keys,
+            keys: tables.reachable_keys,
             expired_keys: tables.expiries,
             user_time,
             system_time,

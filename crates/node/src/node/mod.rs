@@ -707,6 +707,7 @@ impl<T: Table> Node<T> {
             has_cheap_evictions: sum.has_cheap_evictions || shard.has_cheap_evictions,
             compacted: sum.compacted.min(shard.compacted),
             keys: sum.keys + shard.keys,
+            reachable_keys: sum.reachable_keys + shard.reachable_keys,
             stale_reads: sum.stale_reads + shard.stale_reads,
             expiries: sum.expiries + shard.expiries,
             refusals: sum.refusals.plus(shard.refusals),

@@ -305,13 +305,20 @@ impl<T: Table> Shard<T> {
             let larger = |size: fn(&T) -> u64| {
                 size(current).max(successor.as_ref().map_or(0, |it| size(&it.0)))
             };
-            let keys = if is_open { current.key_count() } else { 0 };
+            let keys =
+                if is_open { (current.key_count(), current.reachable_key_count()) } else { (0, 0) };
             let (memory_bytes, data_bytes) = (larger(T::memory_bytes), larger(T::data_bytes));
             (memory_bytes, data_bytes, current.tombstone_bytes(), current.staged_bytes(), keys)
         });
         // A table that has failed keeps its memory until it is replaced.
-        let (memory_bytes, data_bytes, tombstone_bytes, staged_bytes, keys) =
-            sizes.unwrap_or((slot.memory_bytes + slot.tombstone_bytes, slot.data_bytes, 0, 0, 0));
+        let (memory_bytes, data_bytes, tombstone_bytes, staged_bytes, (keys, reachable_keys)) =
+            sizes.unwrap_or((
+                slot.memory_bytes + slot.tombstone_bytes,
+                slot.data_bytes,
+                0,
+                0,
+                (0, 0),
+            ));
         slot.staged_bytes = staged_bytes;
         let unwritten_bytes = match T::READS_RUNS {
             true => tables.unless_failed(|it| it.current.unwritten_bytes()).unwrap_or(0),
@@ -323,6 +330,8 @@ impl<T: Table> Shard<T> {
         self.usage.tombstone_bytes -= std::mem::replace(&mut slot.tombstone_bytes, tombstone_bytes);
         self.usage.memory_bytes = self.usage.memory_bytes + memory_bytes - slot.memory_bytes;
         self.usage.keys = self.usage.keys + keys - slot.keys;
+        self.usage.reachable_keys += reachable_keys;
+        self.usage.reachable_keys -= std::mem::replace(&mut slot.reachable_keys, reachable_keys);
         self.usage.data_bytes = self.usage.data_bytes + data_bytes - slot.data_bytes;
         (slot.memory_bytes, slot.data_bytes, slot.keys) = (memory_bytes, data_bytes, keys);
         if let Some(condition) = tables.unreported.take() {

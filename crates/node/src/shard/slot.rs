@@ -81,6 +81,7 @@ pub(super) struct Slot<T: Table> {
     pub tombstone_bytes: u64,
     pub unwritten_bytes: u64,
     pub keys: u64,
+    pub reachable_keys: u64,
 }
 
 #[inline]
@@ -124,6 +125,7 @@ impl<T: Table> Slot<T> {
             tombstone_bytes: 0,
             unwritten_bytes: 0,
             keys: 0,
+            reachable_keys: 0,
         }
     }
 
