@@ -501,3 +501,13 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 |---|---|---|
 | `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit`, an expected failure | With the fix, each of its ten rounds waited until the node gave up on the rules. Any error passed, a timeout too. | The cut ends 200 ms after the messages. It demands a close with no message. |
 | `a_removed_node_takes_no_password_that_it_cannot_check`, an expected failure | It read a reply to the login, where the fix closes the connection. | It demands that close, for `AUTH` and `HELLO`. A connection that logged in earlier still gets no data. |
+
+## Three tests that are strict again
+
+| Test | Now |
+|---|---|
+| `a_stalled_pipeline_has_its_own_date_to_its_end…` | The date may move only by as long as the pipeline took to end. The stall is repeated, each time longer, until it outlasts that. So a new date fails on any machine. |
+| `a_watch_that_a_shortage_has_left_in_doubt…` | With no shortage, the same watch must stand. |
+| `a_stop_lets_an_open_transaction_end…` | After the buyer's close, the idler must still be served. So that close did not wait for the end of the second. |
+
+Three expected failures changed with their fixes. `scans_go_on_though_their_bookmarks_pass_the_bound` allows a second wave of rounds, and also tries twice the crowd. `a_scan_of_one_database_skips…in_memory` has a table that counts its databases' keys, as every real one does. `info_counts_the_keys_that_have_an_expiry` is still expected to fail, and no longer demands the field before it checks its value.

@@ -433,9 +433,14 @@ impl Connection {
 
     /// Whether more requests have come than it has started, after a turn that began at this
     /// [`Self::position`]. The rest of a lone request is no backlog, however many reads it takes.
+    /// Nor are a few that only wait for the answer to their `WATCH`.
     pub fn has_backlog(&self, turn_position: u64) -> bool {
         let is_in_lone_request = || self.is_idle() && self.position() == turn_position;
-        !self.needs_input || (self.is_readable() && !is_in_lone_request())
+        let is_little = || self.input.len() - self.consumed <= PLAIN_REQUEST_BYTES;
+        match self.needs_input {
+            true => self.is_readable() && !is_in_lone_request(),
+            false => self.is_readable() || !(self.session.is_waiting() && is_little()),
+        }
     }
 
     /// Whether its next request has waited for so long that a busy node refuses it.

@@ -127,15 +127,20 @@ fn a_watch_outlasts_a_catch_up_but_not_a_table_that_went_back() {
 
 #[test]
 fn a_watch_that_a_shortage_has_left_in_doubt_is_refused_and_not_failed() {
-    for (write, reply) in [("SET other eve", "EXECABORT"), ("SET seat eve", "nil")] {
+    for (is_short, write, reply) in [
+        (false, "SET other eve", "OK"),
+        (false, "SET seat eve", "nil"),
+        (true, "SET other eve", "EXECABORT"),
+        (true, "SET seat eve", "nil"),
+    ] {
         let mut session = Session::default();
         session.table.keep_young_tombstones();
         _ = ["SET other eve", "WATCH seat", "DEL other", write].map(|it| session.say(it));
         // A node that is short of memory or disk does this for the changes of a second ago.
-        while session.table.purge_tombstones(session.seqno) {}
+        while is_short && session.table.purge_tombstones(session.seqno) {}
         session.expect("MULTI => OK\nSET seat ada => QUEUED");
         let given = session.say("EXEC");
         assert!(given.contains(reply), "{given}");
-        assert_ne!(session.say("GET seat"), "ada");
+        assert_eq!(session.say("GET seat") == "ada", reply == "OK");
     }
 }

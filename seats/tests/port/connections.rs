@@ -354,7 +354,10 @@ fn a_stop_lets_an_open_transaction_end_but_does_not_wait_long_for_it() {
     buyer.send("multi\nset seat ada\nexec");
     assert_eq!([(); 3].map(|()| buyer.receive()), ["OK", "QUEUED", "[OK]"]);
     buyer.send("get seat");
-    assert!(buyer.is_at_end() && idler.is_at_end());
+    assert!(buyer.is_at_end());
+    // So it was the transaction's end that closed the buyer, and not the end of the wait.
+    assert_eq!(idler.call("ping"), "PONG");
+    assert!(idler.is_at_end());
     drop((buyer, idler));
     stopping.join().unwrap();
 }

@@ -152,7 +152,8 @@ fn a_backlog_is_refused_in_time_while_others_requests_fill_the_node() {
 fn a_stalled_pipeline_has_its_own_date_to_its_end_and_so_has_what_follows_it() {
     const REQUESTS: usize = 18_000;
     let (node, line) = (Node::start(), format!("set k {}", "v".repeat(100)));
-    for has_follower in [false, true] {
+    // Returns when the stall began and ended, and the date of the last request.
+    let stall = |time, has_follower| {
         let (mut client, before) = (node.connect(), node.port.counters().bytes_read);
         node.set_paused(true);
         flood(&client, &line, REQUESTS);
@@ -162,15 +163,26 @@ fn a_stalled_pipeline_has_its_own_date_to_its_end_and_so_has_what_follows_it() {
         if has_follower {
             client.send(&line);
         }
+        std::thread::sleep(time);
+        let resumed_at = Instant::now();
         node.set_paused(false);
         (0..REQUESTS + usize::from(has_follower)).for_each(|_| assert_eq!(client.receive(), "OK"));
-        let date = node.engine.last_arrival.lock().unwrap().unwrap();
-        if has_follower {
-            assert!(date > stalled_at);
-        } else {
-            // On a slow machine it then waits for its turns, which make it no older than 250 ms.
-            assert!(date <= stalled_at || date.elapsed() >= Duration::from_millis(250));
+        (stalled_at, resumed_at, node.engine.last_arrival.lock().unwrap().unwrap())
+    };
+    let (stalled_at, _, date) = stall(Duration::ZERO, true);
+    assert!(date > stalled_at);
+
+    // Waits for its turns do not count, so the date may move by as long as the pipeline takes to end.
+    // Only a stall that is longer than that tells such a date from a new one.
+    let mut time = Duration::from_millis(200);
+    loop {
+        let (stalled_at, resumed_at, date) = stall(time, false);
+        let latest = stalled_at + resumed_at.elapsed();
+        assert!(date <= latest, "it is dated {:?} after the stall began", date - stalled_at);
+        if latest < resumed_at {
+            break;
         }
+        time = 2 * (latest - stalled_at);
     }
 }
 
@@ -292,6 +304,15 @@ fn a_lone_long_request_does_not_queue_with_the_backlogs() {
     assert_eq!(writer.receive(), "OK");
     let rounds = *node.engine.backlog_rounds.lock().unwrap();
     assert!(rounds < 5, "it was read in {rounds} rounds for backlogs");
+}
+
+#[test]
+fn a_transaction_behind_its_watch_does_not_wait_with_the_backlogs() {
+    let node = Node::start();
+    let mut buyer = node.connect();
+    buyer.send("watch seat\nmulti\nset seat ada\nexec");
+    assert_eq!([(); 4].map(|()| buyer.receive()), ["OK", "OK", "QUEUED", "[OK]"]);
+    assert_eq!(*node.engine.backlog_rounds.lock().unwrap(), 0);
 }
 
 #[test]
