@@ -82,8 +82,11 @@ fn in_a_split_a_gateway_serves_the_keys_that_the_nodes_do() {
     std::thread::sleep(std::time::Duration::from_secs(5));
 
     let mut many = Vec::from_iter((0..7).filter(|it| !few.contains(it)).map(|it| rig.wire(it)));
-    let mut writes = (0..32).map(|partition| format!("SET {} ada", rig.key(partition, "seat")));
-    let served = writes.find(|write| many.iter_mut().any(|node| node.call(write) == "OK"));
-    let write = served.expect("the nodes serve");
-    assert_eq!(gateway.wire().call(&write), "OK", "it goes by the map of the three");
+    let writes = (0..32).map(|partition| format!("SET {} ada", rig.key(partition, "seat")));
+    let served =
+        Vec::from_iter(writes.filter(|it| many.iter_mut().any(|node| node.call(it) == "OK")));
+    assert!(!served.is_empty(), "the nodes serve nothing");
+    for write in served {
+        assert_eq!(gateway.wire().call(&write), "OK", "it goes by the map of the three");
+    }
 }

@@ -70,12 +70,16 @@ impl Chart {
         live.map(|(_, address)| address.clone()).collect()
     }
 
-    /// Takes from an older chart each active that this one counts as dead, and has not replaced. In a
-    /// split such a node may go on with its replicas, out of the Raft leader's reach. If not, it refuses.
-    pub fn keep_unreplaced_actives(&mut self, older: &[Route]) {
-        for (route, older) in self.routes.iter_mut().zip(older) {
-            if route.active.is_none() && route.history == older.history {
-                route.active = older.active.filter(|node| !self.live.contains(node));
+    /// Names again each active that it counts as dead, and has not replaced. In a split such a node may
+    /// go on with its replicas, out of the Raft leader's reach. If not, it refuses.
+    ///
+    /// `last_served` has each partition's last route with an active, and is brought up to date.
+    pub fn keep_unreplaced_actives(&mut self, last_served: &mut [Route]) {
+        for (route, last) in self.routes.iter_mut().zip(last_served) {
+            if route.active.is_some() || route.history != last.history {
+                *last = *route;
+            } else {
+                route.active = last.active.filter(|node| !self.live.contains(node));
             }
         }
     }

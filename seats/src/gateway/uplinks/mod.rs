@@ -80,6 +80,8 @@ struct Atlas {
     router: Router,
     version: u64,
     chart: Chart,
+    /// See [`Chart::keep_unreplaced_actives`].
+    last_served: Vec<Route>,
     /// The last version that each node of this lineage has sent, on any link.
     told: BTreeMap<NodeId, u64>,
     /// Its charts are the port's too.
@@ -106,7 +108,7 @@ impl Atlas {
             "it is of another cluster, or of one that was replaced; restart the gateway to use it"
         );
         if version > self.version {
-            chart.keep_unreplaced_actives(&self.chart.routes);
+            chart.keep_unreplaced_actives(&mut self.last_served);
             leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
             if self.is_shown {
                 cluster.show(&chart, chart.front != self.chart.front);
@@ -218,6 +220,7 @@ impl Uplinks {
             atlas: Atlas {
                 router,
                 version: 0,
+                last_served: chart.routes.clone(),
                 chart,
                 told: BTreeMap::new(),
                 is_shown: index == 0,
