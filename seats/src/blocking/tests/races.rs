@@ -80,6 +80,10 @@ fn takes_after_turnovers(pushes: &[u32]) -> bool {
     let mut reply = world.evaluate(&program).0;
     for &count in pushes {
         assert!(popped(&reply).is_none(), "it has taken one too soon");
+        if reply[0] == STILL_WAITING {
+            waiter.keep_waiting(&[]);
+            world.push(KEYS[0], 1);
+        }
         let (_, change) = world.command(&format!("DEL {}", KEYS[0]));
         world.commit(&change);
         (0..count).for_each(|_| world.push(KEYS[0], 1));
