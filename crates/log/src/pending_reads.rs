@@ -27,6 +27,17 @@ struct Latest {
 /// Counts as an unfinished read until it is dropped.
 pub(crate) struct PendingRead(Arc<PendingReads>, Instant);
 
+impl PendingRead {
+    pub fn began(&self) -> Instant {
+        self.1
+    }
+
+    /// Takes the times of a read of data. Unlike an open, which is mostly cached, it shows the disk's speed.
+    pub fn note_transfer(&self, began: Instant, ended: Instant) {
+        self.0.latest.lock().note(began, ended);
+    }
+}
+
 impl Drop for PendingRead {
     fn drop(&mut self) {
         let mut pending = self.0.pending.lock();
@@ -46,12 +57,11 @@ impl PendingReads {
         read()
     }
 
-    /// For a read of data. Unlike an open, which is mostly cached, it shows the disk's speed.
+    /// For a read of data.
     pub fn transfer<T>(self: &Arc<Self>, read: impl FnOnce() -> T) -> T {
-        let &PendingRead(_, began) = &self.begin();
+        let pending = self.begin();
         let result = read();
-        let ended = Instant::now();
-        self.latest.lock().note(began, ended);
+        pending.note_transfer(pending.began(), Instant::now());
         result
     }
 

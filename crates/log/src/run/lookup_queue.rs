@@ -3,6 +3,7 @@
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use slab::Slab;
@@ -19,6 +20,9 @@ use crate::pending_reads::PendingRead;
 pub const MAX_QUEUED_BLOCKS: usize = 128;
 /// A quiet queue keeps this many.
 const SPARE_BUFFERS: usize = 32;
+/// A shard whose requests wait looks for ended reads about this often, unless it is held up. That is
+/// not the disk's fault, so no more of the time between two looks counts.
+const LOOK_INTERVAL: Duration = Duration::from_millis(12);
 
 #[repr(align(4096))]
 struct Buffer([u8; MAX_BLOCK_BYTES + MAX_ALIGNMENT]);
@@ -36,6 +40,8 @@ pub struct LookupQueue<T> {
     lookups: Slab<(T, usize)>,
     spare_buffers: Vec<Box<Buffer>>,
     finished: Vec<T>,
+    /// When it last asked the kernel which reads have ended.
+    looked_at: Instant,
 }
 
 struct Read {
@@ -44,14 +50,15 @@ struct Read {
     /// Where in that the block will be.
     span: std::ops::Range<usize>,
     waiters: SmallVec<[Waiter; 1]>,
-    _pending: Arc<PendingRead>,
+    pending: Arc<PendingRead>,
 }
 
 impl<T> Default for LookupQueue<T> {
     fn default() -> Self {
         let (reads, by_address, lookups, spare_buffers, finished) = Default::default();
         let context = Context::new(MAX_QUEUED_BLOCKS).ok();
-        Self { context, reads, by_address, lookups, spare_buffers, finished }
+        let looked_at = Instant::now();
+        Self { context, reads, by_address, lookups, spare_buffers, finished, looked_at }
     }
 }
 
@@ -79,7 +86,7 @@ impl<T: AsMut<Lookup>> LookupQueue<T> {
                 };
                 let pending = pending.get_or_insert_with(|| Arc::new(file.begin_read()));
                 match medium {
-                    Medium::Memory => self.copy(file, lookup, number),
+                    Medium::Memory => self.copy(file, lookup, number, pending),
                     Medium::Disk { alignment } => {
                         let (place, waiter) = (&lookup.places[number], (id, number));
                         requests.push(self.prepare(
@@ -106,7 +113,15 @@ impl<T: AsMut<Lookup>> LookupQueue<T> {
     pub fn collect(&mut self) -> Vec<T> {
         if let Some(context) = self.context.as_ref().filter(|_| !self.reads.is_empty()) {
             let mut room = [Completion::default(); MAX_QUEUED_BLOCKS];
-            for &Completion { tag, result, .. } in context.collect(&mut room) {
+            let now = Instant::now();
+            let last_look = std::mem::replace(&mut self.looked_at, now);
+            let ended = context.collect(&mut room);
+            let pendings = ended.iter().map(|it| &self.reads[it.tag as usize].pending);
+            if let Some(quickest) = pendings.max_by_key(|it| it.began()) {
+                let began = quickest.began();
+                quickest.note_transfer(began, now.min(last_look.max(began) + LOOK_INTERVAL));
+            }
+            for &Completion { tag, result, .. } in ended {
                 self.finish(tag as usize, result.max(0) as usize);
             }
         }
@@ -120,10 +135,18 @@ impl<T: AsMut<Lookup>> LookupQueue<T> {
         self.spare_buffers.pop().unwrap_or_else(|| Box::new(Buffer([0; _])))
     }
 
-    fn copy(&mut self, file: &DirectFile, lookup: &mut Lookup, number: usize) {
+    fn copy(
+        &mut self,
+        file: &DirectFile,
+        lookup: &mut Lookup,
+        number: usize,
+        pending: &PendingRead,
+    ) {
         let (mut buffer, part) = (self.take_buffer(), &lookup.places[number].part);
         let record = &mut buffer.0[..(part.end - part.start) as usize];
+        let began = Instant::now();
         if file.file.read_exact_at(record, part.start).is_ok() {
+            pending.note_transfer(began, Instant::now());
             lookup.take_read(number, record);
         }
         self.spare_buffers.push(buffer);
@@ -140,8 +163,8 @@ impl<T: AsMut<Lookup>> LookupQueue<T> {
         let (address, skipped) = (place.address(), place.part.start as usize % alignment);
         let span = skipped..skipped + (place.part.end - place.part.start) as usize;
         let length = span.end.next_multiple_of(alignment);
-        let (buffer, waiters, _pending) = (self.take_buffer(), [waiter].into(), pending.clone());
-        let id = self.reads.insert(Read { address, buffer, span, waiters, _pending });
+        let (buffer, waiters, pending) = (self.take_buffer(), [waiter].into(), pending.clone());
+        let id = self.reads.insert(Read { address, buffer, span, waiters, pending });
         self.by_address.insert(address, id);
         let source = (file.file.as_fd(), place.part.start - skipped as u64);
         Request::new(id as u64, source, &mut self.reads[id].buffer.0[..length], bell)

@@ -116,6 +116,41 @@ fn a_block_is_cached_only_if_it_is_read_again_or_has_a_wanted_head() {
 }
 
 #[test]
+fn lookups_show_how_quickly_the_disk_reads() {
+    on_each_medium(|run, _| {
+        let least = || run.files.disk.read_delay().least;
+        // The reads that opened the run are soon forgotten.
+        while !least().is_zero() {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        for seat in [1_000, 2_000, 3_000, 4_000] {
+            look_up(run, &[&[seat]]);
+        }
+        assert!(!least().is_zero());
+    });
+}
+
+#[test]
+fn a_late_look_at_ended_reads_is_not_held_against_the_disk() {
+    let folder = braidstream_folders::on_disk();
+    let (run, late) = (run_in(folder.path()), Duration::from_millis(60));
+    let (mut queue, bell) = (LookupQueue::default(), eventfd(0, EventfdFlags::empty()).unwrap());
+    // Only a read that has ended by the first look tells anything.
+    let mut has_ended_by_then = |&seat: &u64| {
+        let mut lookup = Lookup::default();
+        with_seat(seat, |entry| lookup.add(&run, block_of(&run, seat), entry.key));
+        queue.start(vec![Numbered(0, lookup)], bell.as_fd());
+        let looks = std::iter::repeat_with(|| {
+            std::thread::sleep(late);
+            queue.collect()
+        });
+        looks.take_while(Vec::is_empty).count() == 0
+    };
+    assert_eq!((0..SEATS).step_by(200).filter(&mut has_ended_by_then).take(4).count(), 4);
+    assert!(run.files.disk.read_delay().least < late / 2);
+}
+
+#[test]
 fn a_bad_block_gives_nothing_and_is_left_for_a_read_to_report() {
     on_each_medium(|run, folder| {
         let (bad, name) = (block_of(run, 2_000), FileName::Checkpoint(run.layer.file));
