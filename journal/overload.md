@@ -12,7 +12,7 @@
 | [The write budget's line never ended](bugs/k28-080-the-budgets-line-never-ends.md) | 7,000 writes/s, with a fifth of the budget in use | The line keeps only the room that it waits for. |
 | The shards held 40,000 requests, a second's work. Each that they refused took its chain along. | 5,000 refusals a second there, and 25,000 in all. Turns were short, since each waited for room. | Backlogs rest in the port while half of the shards have 4,096 cheap, pipelined requests ready. |
 
-Only while backlogs rest, or the thread has its 32,768 at the node, does the port refuse what has waited 1.5 s. It spends at most 0.5 ms of a round on that, which is a tenth of a shared core.
+Only while backlogs rest, or the thread has its 32,768 at the node, does the port refuse what has waited 1.5 s. It spends at most 0.5 ms of a round on that, and while backlogs rest an eighth of its time.
 So answers stay within 2 s as far as the cores allow, and no refusal takes time that idle shards need.
 
 ## Each step
@@ -57,6 +57,41 @@ These builds lacked that day's changes to reads, holds and the balancer.
 - **That the port was the whole story.** With plain `SET`s the first change was enough. The on-sale got worse with it, since more requests reached the budget's line.
 - That the budget's pace had sunk because commits were slow. Printing its state showed room to spare.
 
+## The checkpoints
+
+Nodes of two cores then kept only [52 to 60%](real-holds.md#other-loads). The command above, with `--cores 6 --duration 60`, showed why, node by node and second by second. For the first three seconds of an overload they took *more* than their best rate. Then memory was full.
+
+| At 350,000 writes/s, on each node | |
+|---|---|
+| Memory grows by | 150 MB/s |
+| To free that, rounds must write | 60 MB/s, which takes 0.45 cores |
+| At a low priority, beside two to four workers, they got | 0.25 cores |
+| From the brake's start to the limit | 384 MiB, or under 3 s |
+
+One node reached its limit, and took no write for 6 s, while its workers and its port used 1.5 cores on requests that could only wait or be refused. The run that finds the "best rate" is over before its first round, so it pays for no checkpoint and no eviction. **Those take a third of the CPU in a lasting overload**, and 80% is near what can be had.
+
+Each row is one run, and adds to the one above. The machine was so crowded that the best rate before the overload went from 350,000 to 450,000. So trust the last three columns.
+
+| Change | Overload | Thousand writes/s | % of the best | A slot's longest gap, s | Refused for memory | Verdicts for checkpoints |
+|---|---|---|---|---|---|---|
+| None | Triple | 201 | 54 | 9.7 | 40,736 | 2 |
+| From a debt of 70%, a thread with the priority of requests takes over. Working checkpoints get 3 s. | Triple | 232, 252 | 67, 74 | 3.8, 5.8 | 65,222, 61,476 | 2, 0 |
+| Under the brake, the lane of pipelines rests for up to 16 times as long as it runs | Triple, resent | 266, 230 | 72, 64 | 0.6, 0.4 | About 1,000, 0 | 0 |
+| From the brake's start, actives' unused holds are evicted. Refusals get an eighth of the port's time. | Resent | 231 | 69 | 1.6 | 0 | 0, but the host stalled a node, which lost its actives for 10 s |
+| Small nodes get an `encode` thread too. Rounds never give way. | Resent | 287 | 94 | 0.5 | 0 | 0 |
+
+Rounds that never give way were not kept, since that is for the seconds after a failover, and was not timed apart.
+
+- **A priority alone is not enough.** Equal threads share equally, so the round got half a core, and a node that was behind stayed behind.
+- **The rests alone left one node 15 s behind as a replica.** It was always node 1, and then node 2. A round takes the partitions in order, and while it wrote a node's actives, nothing that it wrote could be evicted. With that changed, memory stays within 7% of the brake's start.
+- **We had blamed the port**, and the requests that the shards held. Those only made a full node worse.
+
+| Option | Why not |
+|---|---|
+| Rest pipelines before the brake, from a debt of 75% | Some debts stand at 100% for long, as on a tight disk. And a node with spare cores would lose a rate that its rounds can keep up with. |
+| An active obeys its replicas' brakes | One sick disk would slow the whole cluster until its verdict. It also needs a new message. |
+| Rounds always at the priority of requests | [The low one](one-loop.md) cut the p99 under an ordinary load. |
+
 ## Not built
 
 | Option | Why not |
@@ -71,5 +106,4 @@ These builds lacked that day's changes to reads, holds and the balancer.
 - Connections share equally. One that wants more than its share waits with those who overload the node, for seconds if they are hundreds.
 - Requests that wait for blocks, memory or the write budget are not counted as enough, so the shards can still hold 32,768 of those for each port thread. That is the likely cause of the last row: most of its refusals were of writes that would have committed late.
 - A connection counts as a backlog whenever its turn leaves input, even a few commands behind a `WATCH`. By reading, it then waits among the deep pipelines.
-- Batches and jobs still check a request's conditions in two places, `first_plain_request` and `take_turn`.
 - A gateway's own port never rests, since it cannot see the nodes' shards.

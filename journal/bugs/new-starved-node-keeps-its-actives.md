@@ -12,4 +12,4 @@ With the fix, the starved node left gaps of 0.59 and 0.65 s, and hung checkpoint
 
 **Test.** `a_slow_node_loses_its_actives_in_time_whatever_room_its_peers_have` fails without the fix. It tries each of the five causes, beside peers with room and without.
 
-**Cost.** [K25](k25-080-slow-verdict-takes-all-actives.md) is open again: in an overload, a healthy node can lose all its actives.
+**Cost.** [K25](k25-080-slow-verdict-takes-all-actives.md) was open again, until nodes reported how their checkpoints get on.

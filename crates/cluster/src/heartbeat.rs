@@ -57,6 +57,9 @@ pub struct Delays {
     /// The longest that writes waited for late checkpoints. `disk_ms` leaves that out.
     #[serde(default)]
     pub checkpoints_ms: Millis,
+    /// Version 0.8.0 does not say.
+    #[serde(default)]
+    pub checkpoints: CheckpointProgress,
     /// The longest that a table thread left its queue unread. One slow request does not count.
     pub tables_ms: Millis,
     /// The usual time from a request's arrival to its evaluation. It follows the load, which moves
@@ -71,6 +74,16 @@ pub struct Delays {
     pub distances_ms: Vec<(NodeId, Millis)>,
     /// The requests that the node's actives answered.
     pub requests: u64,
+}
+
+/// What shows whether checkpoints are late because their node is sick, or because it is busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CheckpointProgress {
+    Moving,
+    #[default]
+    Unclear,
+    Hung,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

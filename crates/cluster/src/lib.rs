@@ -33,7 +33,7 @@ pub use controller::{
     Controller, ForcePlan, Health, PossibleLoss, Risk, WaitReason, Waiting, name_nodes,
     no_write_is_lost_unless, nothing_is_lost_unless,
 };
-pub use heartbeat::{Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
+pub use heartbeat::{CheckpointProgress, Delays, Heartbeat, HeartbeatReply, Reporter, Vitals};
 pub use lineage::{Lineage, LineageId};
 pub use load::{
     Cores, FULL_LOAD, FULL_WEIGHT, Load, LoadReport, LowWeight, VITALS_PER_LOAD_REPORT, WeightCause,

@@ -2,7 +2,7 @@
 //! `journal/one-loop.md` has the measurements.
 
 /// What a thread's work is to a request.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     /// Commits wait for it, and it needs a core only for a moment.
     Log,
@@ -20,7 +20,7 @@ impl Priority {
         let (slice_micros, niceness) = match self {
             Self::Log => (100, 0),
             Self::Requests => (1_000, 0),
-            // It still gets a quarter of a busy core, which is enough to keep up with the log.
+            // It still gets a quarter of a busy core.
             Self::Background => (1_200, 5),
         };
         let Ok(inherited) = rustix::process::getpriority_process(None) else { return };

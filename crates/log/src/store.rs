@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::files::Files;
 use crate::intake::{Arrived, Inlet, Transfer};
 use crate::manifest::Mark;
+use crate::progress::Steps;
 use crate::run::Stack;
 use crate::space::{Backlog, Space, Supply};
 use crate::{Debt, Debts, Position, Yielding};
@@ -209,6 +210,7 @@ pub(crate) struct State {
     pub arrived: Vec<Arrived>,
     /// Some copy may yet need its [fallback](crate::fallback).
     pub needs_fallbacks: bool,
+    pub steps: Steps,
     pub stopping: bool,
     pub stats: Stats,
 }

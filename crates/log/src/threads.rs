@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::log_scrubber::LogScrubber;
 use crate::merges::Merger;
@@ -18,7 +18,7 @@ use crate::{Checkpointer, Damage, Debt, Error, Intake, Log, Pacer, Stats, SyncMa
 
 /// Each waits for the disk about half the time, and several peers send at once.
 const INTAKE_THREADS: usize = 4;
-/// One thread of a large node cannot checkpoint all that its other cores take in.
+/// One thread cannot checkpoint all that a large node takes in, and gets too little of a small one's cores.
 const CORES_PER_ENCODER: usize = 4;
 const MAX_ENCODERS: usize = 2;
 /// How long a checkpointer with nothing to do sleeps, unless an image arrives.
@@ -73,16 +73,26 @@ impl Threads {
             threads.start("intake", Arc::clone(&notify), |notify| run_intake(intake, notify))?;
         }
         let merger = checkpointer.merger.take().expect("only the threads take it");
-        threads.start("merge", Arc::clone(&notify), |notify| run_merger(merger, notify))?;
+        let merges = Merges { merger, rests: Rests::new(Merges::debt), done: 0 };
+        threads.start_upkeep("merge", &notify, merges)?;
         let scrubber = checkpointer.scrubber.take().expect("only the threads take it");
         threads.start("scrub", Arc::clone(&notify), |_| run_scrubber(scrubber, log_scrubber))?;
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        for _ in 0..MAX_ENCODERS.min(cores / CORES_PER_ENCODER) {
+        for _ in 0..(cores / CORES_PER_ENCODER).clamp(1, MAX_ENCODERS) {
             let shared = Arc::clone(&threads.shared);
             threads.start("encode", Arc::clone(&notify), move |_| run_encoder(&shared))?;
         }
-        threads.start("checkpoint", notify, |notify| run_checkpointer(checkpointer, notify))?;
+        threads.start_upkeep("checkpoint", &notify, Checkpoints::new(checkpointer))?;
         Ok(threads)
+    }
+
+    fn start_upkeep(&mut self, name: &str, notify: &Notify, it: impl Upkeep) -> Result<(), Error> {
+        let upkeep = Arc::new(Mutex::new(it));
+        [Priority::Background, Priority::Requests].into_iter().try_for_each(|priority| {
+            let (upkeep, shared) = (Arc::clone(&upkeep), Arc::clone(&self.shared));
+            let run = move |notify: &Notify| run_upkeep(&upkeep, priority, &shared, notify);
+            self.start(name, Arc::clone(notify), run)
+        })
     }
 
     fn start(
@@ -242,39 +252,90 @@ impl Rests {
     }
 }
 
-fn run_checkpointer(mut checkpointer: Checkpointer, notify: &Notify) -> Result<(), Error> {
-    Priority::Background.apply();
-    let shared = Arc::clone(&checkpointer.shared);
-    let mut rests = Rests::new(|it| (it.debts.checkpoints, it.yielding.rounds));
-    let mut image_wait = FIRST_IMAGE_WAIT;
-    let mut looked_at = Instant::now();
-    while !shared.has_failed() {
+/// Rounds or merges, as their threads drive them.
+trait Upkeep: Send + 'static {
+    /// Its debt, and whether it gives way to requests.
+    fn debt(stats: &Stats) -> (Debt, bool);
+
+    /// Takes a step, and then rests, or waits for work.
+    fn take_turn(&mut self, shared: &Shared, notify: &Notify) -> Result<(), Error>;
+}
+
+/// Upkeep leaves the cores to requests until it is pressing. In an overload it would get too little
+/// of them, and requests would soon wait for it (rule P3). A thread cannot raise its priority without a
+/// privilege, so there is one for each, and the other waits for the lock.
+fn run_upkeep<U: Upkeep>(
+    upkeep: &Mutex<U>,
+    priority: Priority,
+    shared: &Shared,
+    notify: &Notify,
+) -> Result<(), Error> {
+    priority.apply();
+    let mut upkeep = upkeep.lock();
+    loop {
+        let (debt, _) = U::debt(&shared.stats(&shared.state.lock()));
+        if debt.is_pressing() != (priority == Priority::Requests) {
+            MutexGuard::bump(&mut upkeep);
+        }
+        if shared.has_failed() || shared.state.lock().stopping {
+            return Ok(());
+        }
+        upkeep.take_turn(shared, notify)?;
+    }
+}
+
+/// Returns whether the step has worked.
+fn timed(shared: &Shared, step: impl FnOnce() -> Result<bool, Error>) -> Result<bool, Error> {
+    let began = Instant::now();
+    shared.state.lock().steps.begin(began);
+    let worked = step();
+    shared.state.lock().steps.end(began, matches!(worked, Ok(true)), Instant::now());
+    worked
+}
+
+struct Checkpoints {
+    checkpointer: Checkpointer,
+    rests: Rests,
+    image_wait: Duration,
+    looked_at: Instant,
+}
+
+impl Checkpoints {
+    fn new(checkpointer: Checkpointer) -> Self {
+        let rests = Rests::new(Self::debt);
+        Self { checkpointer, rests, image_wait: FIRST_IMAGE_WAIT, looked_at: Instant::now() }
+    }
+}
+
+impl Upkeep for Checkpoints {
+    fn debt(stats: &Stats) -> (Debt, bool) {
+        (stats.debts.checkpoints, stats.yielding.rounds)
+    }
+
+    fn take_turn(&mut self, shared: &Shared, notify: &Notify) -> Result<(), Error> {
         let (synced, began) = (shared.state.lock().synced, Instant::now());
-        let worked = checkpointer.step()?;
-        report(&shared, notify);
+        let worked = timed(shared, || self.checkpointer.step())?;
+        report(shared, notify);
         if worked {
-            rests.after_step(&shared, began);
+            self.rests.after_step(shared, began);
         }
         let mut state = shared.state.lock();
-        let last_look = std::mem::replace(&mut looked_at, Instant::now());
+        let last_look = std::mem::replace(&mut self.looked_at, Instant::now());
         if shared.is_memory_short.load(Relaxed) && !shared.is_log_full.load(Relaxed) {
-            state.full_time += looked_at - last_look;
+            state.full_time += self.looked_at - last_look;
         }
         if worked {
-            image_wait = FIRST_IMAGE_WAIT;
+            self.image_wait = FIRST_IMAGE_WAIT;
         } else if !state.stopping {
             state.awaited = state.imaged;
             // Nobody wakes it for a sync, or for an image that has come already.
             let is_waiting = synced < state.awaited || !state.supplied.is_empty();
-            let wait = if is_waiting { image_wait } else { IDLE_WAIT };
-            image_wait = LONGEST_IMAGE_WAIT.min(2 * image_wait);
+            let wait = if is_waiting { self.image_wait } else { IDLE_WAIT };
+            self.image_wait = LONGEST_IMAGE_WAIT.min(2 * self.image_wait);
             shared.checkpointer_has_work.wait_for(&mut state, wait);
         }
-        if state.stopping {
-            break;
-        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// It keeps the priority of requests, since it runs only while they wait for it.
@@ -297,26 +358,32 @@ fn run_encoder(shared: &Shared) -> Result<(), Error> {
     Ok(())
 }
 
-fn run_merger(mut merger: Merger, notify: &Notify) -> Result<(), Error> {
-    Priority::Background.apply();
-    let (shared, mut rests) =
-        (Arc::clone(&merger.shared), Rests::new(|it| (it.debts.merges, it.yielding.merges)));
-    let mut merges_done = 0;
-    while !shared.has_failed() && !shared.state.lock().stopping {
+struct Merges {
+    merger: Merger,
+    rests: Rests,
+    done: u64,
+}
+
+impl Upkeep for Merges {
+    fn debt(stats: &Stats) -> (Debt, bool) {
+        (stats.debts.merges, stats.yielding.merges)
+    }
+
+    fn take_turn(&mut self, shared: &Shared, notify: &Notify) -> Result<(), Error> {
         let (version, began) = (shared.state.lock().catalog_version, Instant::now());
-        let worked = shared.unless_failed(|| merger.step())?;
+        let worked = timed(shared, || shared.unless_failed(|| self.merger.step()))?;
         let mut state = shared.state.lock();
-        if std::mem::replace(&mut merges_done, state.stats.merges_done) < merges_done {
-            MutexGuard::unlocked(&mut state, || report(&shared, notify));
+        if std::mem::replace(&mut self.done, state.stats.merges_done) < self.done {
+            MutexGuard::unlocked(&mut state, || report(shared, notify));
         }
         let is_idle = |it: &mut State| !worked && !it.stopping && it.catalog_version == version;
         shared.merger_has_work.wait_while_for(&mut state, is_idle, IDLE_WAIT);
         drop(state);
         if worked {
-            rests.after_step(&shared, began);
+            self.rests.after_step(shared, began);
         }
+        Ok(())
     }
-    Ok(())
 }
 
 fn run_scrubber(mut scrubber: Scrubber, mut log_scrubber: LogScrubber) -> Result<(), Error> {

@@ -307,10 +307,12 @@ impl Memory {
         let written = self.held(usage).saturating_sub(usage.unwritten_bytes);
         let is_short = self.has_reached(EVICT_ALL_AT, usage) && !usage.has_cheap_evictions;
         let has_written = |sixteenths| is_short && written >= self.mark(sixteenths);
+        // A round that has reached the actives frees nothing else, and new changes keep coming.
+        let slows_writers = self.has_reached(HOLD_SNAPSHOTS_AT, usage);
         let is_stuck = self.can_evict && (self.is_stuck_crowded || self.is_at_ceiling());
         if is_stuck || has_written(EVICT_ALL_AT) {
             Some(Eviction::All)
-        } else if has_written(EVICT_AT) {
+        } else if has_written(EVICT_AT) || slows_writers {
             Some(Eviction::Unused)
         } else {
             self.has_reached(EVICT_AT, usage).then_some(Eviction::WithoutDeadlines)
@@ -442,8 +444,10 @@ mod tests {
         };
         assert_eq!(eviction((12, 2, false)), Eviction::All);
         assert_eq!([(12, 3, false), (10, 2, false)].map(eviction), [Eviction::Unused; 2]);
-        let roomy = [(9, 0, false), (16, 9, false), (14, 0, true)];
+        let roomy = [(9, 0, false), (12, 9, false), (12, 0, true)];
         assert_eq!(roomy.map(eviction), [Eviction::WithoutDeadlines; 3]);
+        let slowing_writers = [(13, 9, false), (16, 9, false), (14, 0, true)];
+        assert_eq!(slowing_writers.map(eviction), [Eviction::Unused; 3]);
     }
 
     #[test]
@@ -469,7 +473,7 @@ mod tests {
             memory.review(usage, &store, now);
             memory.eviction(usage)
         });
-        assert_eq!(evictions, [Eviction::WithoutDeadlines, Eviction::All].map(Some));
+        assert_eq!(evictions, [Eviction::Unused, Eviction::All].map(Some));
     }
 
     #[test]

@@ -236,6 +236,8 @@ pub(crate) struct Pressure {
     pub eviction: Option<Eviction>,
     /// After a step of eviction, a shard rests from it for this many times as long.
     pub eviction_rest: u8,
+    /// The same for deep pipelines, while checkpoints or merges are far behind.
+    pub pipeline_rest: u8,
     /// When this changes, every table is compacted.
     pub compaction: u32,
     /// The disk is falling behind, so only small changes are made.

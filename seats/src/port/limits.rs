@@ -12,6 +12,8 @@ pub const TURN_TIME: Duration = Duration::from_millis(1);
 pub const BACKLOG_TIME: Duration = Duration::from_micros(500);
 /// While the node has enough to do, those turns only refuse requests that have waited this long.
 pub const OVERDUE: Duration = Duration::from_millis(1_500);
+/// That gets this fraction of the time, since the shards and the checkpoints need the same cores.
+pub const TIME_PER_SHEDDING: u32 = 8;
 /// Backlogs then rest. The node is asked again this often...
 pub const REST_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// ...and they get a round after this, since other connections may keep it busy for good.

@@ -131,6 +131,8 @@ pub(crate) struct Worker {
     next_long_turn: Instant,
     /// While the shards have enough to do, no backlog gets a turn before this.
     backlogs_rest_until: Option<Instant>,
+    /// Nor is any refused meanwhile before this.
+    next_shedding: Instant,
     /// Started before this round's turns, and again after each long one.
     cpu: CpuTimer,
     /// Connections to settle at the end of this round. That makes one write of all their replies.
@@ -221,6 +223,7 @@ impl Worker {
             long_requests: LongRequests::default(),
             next_long_turn: Instant::now(),
             backlogs_rest_until: None,
+            next_shedding: Instant::now(),
             cpu: CpuTimer::start(),
             touched: Vec::new(),
             stalled: BTreeSet::new(),
@@ -386,8 +389,15 @@ impl Worker {
         {
             self.offer_turn(index);
         }
-        if self.backlogs_rest_until.is_some() || !self.dispatch.has_room() {
-            self.shed(until + BACKLOG_TIME - backlog_time);
+        if self.backlogs_rest_until.is_some() {
+            let began = Instant::now();
+            if began >= self.next_shedding {
+                self.shed(began + BACKLOG_TIME);
+                self.next_shedding =
+                    began + TIME_PER_SHEDDING * began.elapsed().min(2 * BACKLOG_TIME);
+            }
+        } else if !self.dispatch.has_room() {
+            self.shed(until);
         }
         // Many of these turns are quick after all.
         let until = Instant::now() + TURN_TIME;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
 use super::view::View;
-use crate::{COPIES, Command, Load, LoadReport, Member, SlowCause, Slowness};
+use crate::{COPIES, CheckpointProgress, Command, Load, LoadReport, Member, SlowCause, Slowness};
 
 /// When one kind of delay makes a node slow.
 struct Limit {
@@ -28,6 +28,20 @@ fn limit(cause: SlowCause) -> Limit {
     }
 }
 
+/// The least delay that counts against this node. Writes that outrun working checkpoints are load,
+/// which would follow its actives to its peers. So the balancer gets time to move what they can carry.
+fn floor_ms(view: &View, node: NodeId, cause: SlowCause) -> Millis {
+    let usual = limit(cause).floor_ms;
+    match view.vitals(node).map(|it| it.delays.checkpoints) {
+        _ if cause != SlowCause::Checkpoints => usual,
+        Some(CheckpointProgress::Moving) => usual * BUSY_ALLOWANCE,
+        Some(CheckpointProgress::Hung) => HUNG_CHECKPOINTS_MS,
+        Some(CheckpointProgress::Unclear) | None => usual,
+    }
+}
+
+/// No overload makes a checkpoint hang, so a short wait for one that does is enough.
+const HUNG_CHECKPOINTS_MS: Millis = 100;
 /// A majority commits without a slow sync, but every request that needs a block waits for a slow read.
 /// So a disk whose reads all take this long is judged by its peers' reads alone.
 const SLOW_READS_MS: Millis = 50;
@@ -125,7 +139,8 @@ impl OutlierDetector {
                 proposed_at: None,
             });
             let over = SlowCause::ALL.map(|cause| {
-                match excess(view, node, cause, limit(cause).floor_ms, &delays[cause as usize]) {
+                let floor_ms = floor_ms(view, node, cause);
+                match excess(view, node, cause, floor_ms, &delays[cause as usize]) {
                     None if cause == SlowCause::Disk => {
                         excess(view, node, cause, SLOW_READS_MS, &reads)
                     }

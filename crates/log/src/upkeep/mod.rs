@@ -26,6 +26,8 @@ const LEAST_SHARE: f64 = 0.125;
 /// What it gets while it gives way to requests, which it does up to this debt.
 const YIELDING_SHARE: f64 = 0.02;
 const MAX_YIELDING_DEBT: Debt = Debt(0.9);
+/// From this debt on, it has the priority of requests.
+const PRESSING_DEBT: Debt = Debt(0.7);
 /// What writing one floor of log takes under the full brake. For a real node that is 16 MiB/s.
 const SLOWEST_FLOOR_TIME: Duration = Duration::from_secs(16);
 /// A longer pause would make the node look stuck.
@@ -70,6 +72,10 @@ impl Debt {
     /// From 0 to 1.
     pub(crate) fn urgency(self) -> f64 {
         self.0.min(1.0)
+    }
+
+    pub(crate) fn is_pressing(self) -> bool {
+        self >= PRESSING_DEBT
     }
 
     /// The part of the time in which the work may run.

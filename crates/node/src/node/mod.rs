@@ -7,8 +7,8 @@ mod mending;
 use std::collections::BTreeSet;
 use std::io;
 
-use braidstream_cluster::{Map, MemberState, Phase, Vitals};
-use braidstream_log::{Offer, Store, Wanted, Yielding};
+use braidstream_cluster::{CheckpointProgress, Map, MemberState, Phase, Vitals};
+use braidstream_log::{Offer, Store, UpkeepProgress, Wanted, Yielding};
 use braidstream_replication::journal::Entry;
 use braidstream_replication::wire::LogMark;
 use braidstream_replication::{
@@ -37,6 +37,10 @@ use crate::{
     ClockStatus, Clocks, ClusterClock, Proofs, RemoteTable, Replies, ResetRefusal, Results,
     SavedClock, Settings, Table, Tasks, TimeReply, Usage,
 };
+
+/// Under the full brake, deep pipelines rest for this many times as long as they run. The log's own
+/// rests do not slow them, since the other copies commit without it (rule P3).
+const LONGEST_PIPELINE_REST: f64 = 16.0;
 
 /// Whatever drives a [`Node`]. None of these may wait (rule I1).
 pub trait Host<T: Table> {
@@ -111,6 +115,8 @@ pub struct Node<T: Table> {
     last_counted: u64,
     /// Until when requests wait for the disk, if it is too far behind.
     disk_hold: Option<Millis>,
+    /// See [`Pressure::pipeline_rest`].
+    pipeline_rest: u8,
 
     outbox: SharedOutbox<T>,
     usage: Vec<Usage>,
@@ -168,6 +174,7 @@ impl<T: Table> Node<T> {
             synced_position: 0,
             last_counted: 0,
             disk_hold: None,
+            pipeline_rest: 0,
             outbox: ShardOutbox::new(identity, settings),
             usage: vec![Usage::default(); settings.shards],
             gates: Gates::new(identity.node, identity.partitions, settings),
@@ -540,6 +547,12 @@ impl<T: Table> Node<T> {
         let stats = self.store.as_ref().map(|store| store.stats()).unwrap_or_default();
         let memory_wait = self.memory.checkpoint_wait(now);
         self.meter.blame_checkpoints(&mut delays, stats.log_pause_millis, memory_wait);
+        delays.checkpoints = match self.store.as_ref().map(|store| store.progress()) {
+            Some(UpkeepProgress::Moving) => CheckpointProgress::Moving,
+            Some(UpkeepProgress::Unclear) | None => CheckpointProgress::Unclear,
+            Some(UpkeepProgress::Hung) => CheckpointProgress::Hung,
+        };
+        self.pipeline_rest = (stats.debts.brake() * LONGEST_PIPELINE_REST).ceil() as u8;
         let debt = stats.debts.checkpoints.value() * 100.0;
         for (partition, waiter) in self.waiters.firsts() {
             self.load_meter.note_wait(partition, now.saturating_sub(waiter.arrived_at));
@@ -581,6 +594,7 @@ impl<T: Table> Node<T> {
                 || !self.full_peers.is_empty(),
             eviction: self.memory.eviction(self.usage()),
             eviction_rest: self.memory.eviction_rest(self.usage()),
+            pipeline_rest: self.pipeline_rest,
             compaction: self.memory.compaction,
             is_congested: self.replicator.is_journal_half_full(),
             bytes_at_disks: round_bytes_at_disks(

@@ -10,9 +10,9 @@ use braidstream_replication::{Changes, PartitionId};
 use super::flows::FlowId;
 use super::job::{Job, Outcome, Workspace, run_request};
 use super::lanes::Lane;
+use super::permit::Permit;
 use super::schedule::{QUICK_REQUESTS, Turn};
 use super::{Nanos, Shard};
-use crate::admission::Verdict;
 use crate::messages::Queued;
 use crate::panics::contain;
 use crate::time::Moments;
@@ -104,21 +104,12 @@ impl<T: Table> Shard<T> {
     /// The flow's first request, if it is cheap and nothing stands in its way.
     #[inline(always)]
     fn first_plain_request(&self, id: FlowId) -> Option<Request> {
-        let first @ Queued { batch, index, .. } = self.flows[id].requests.front()?;
+        let Queued { batch, index, .. } = self.flows[id].requests.front()?;
         let (request, body) = batch.get(*index);
-        let slot = &self.slots[self.slot_of(request.partition)];
-        let verdict = slot.judge(request, self.pressure, &self.settings, self.millis());
-        let is_plain = verdict == Verdict::Run { is_stale_read: false }
-            && self.millis() < batch.arrived_at + self.settings.hold_limit
-            && !request.allows_stale
-            && !first.awaits_lookup()
-            && slot.round_for(batch) <= self.time.answered()
-            && slot.kept_times.is_empty()
-            && !self.flows.is_behind_others(id, request.partition)
-            && self.breaks.refusal_of(request).is_none()
+        let is_plain = !request.allows_stale
+            && self.slots[self.slot_of(request.partition)].kept_times.is_empty()
             && T::is_cheap(body)
-            && !self.would_commit_late(&self.flows[id])
-            && self.lack_of_budget(request, body).is_none();
+            && self.permit(id) == Permit::Run { is_stale_read: false };
         is_plain.then_some(request)
     }
 

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use braidstream_replication::Millis;
 
+use super::Shard;
 use super::job::Work;
-use super::{NANOS_PER_MILLI, Nanos, Shard};
+use super::rest::Rest;
 use crate::Eviction::{self, All, Hints, Unused, WithoutDeadlines};
 use crate::Table;
 
@@ -25,11 +26,6 @@ const FIRST_COSTLY_STAGE: usize = 2;
 /// memory is short, all tables begin anew this often.
 pub(super) const REVISIT_INTERVAL: Millis = 10_000;
 
-/// A shard sleeps for whole milliseconds, so eviction may make up for this much time afterwards.
-const MAX_SAVED_TIME: Nanos = 2 * NANOS_PER_MILLI;
-/// A step that took longer has probably lost its core.
-const MAX_CHARGE: Nanos = NANOS_PER_MILLI;
-
 #[derive(Default)]
 pub(super) struct Evictions {
     /// The slots whose tables are at each stage.
@@ -37,9 +33,7 @@ pub(super) struct Evictions {
     /// Those of one stage take a step each in turn.
     last_slot: usize,
     revisited_at: Millis,
-    /// When the rest after the last step ends, and whether a further step waits for that.
-    rested_at: Nanos,
-    is_resting: bool,
+    pub rest: Rest,
 }
 
 impl Evictions {
@@ -47,10 +41,6 @@ impl Evictions {
     pub fn restart(&mut self, slot: usize) {
         self.at_stage.iter_mut().for_each(|slots| _ = slots.remove(&slot));
         self.at_stage[0].insert(slot);
-    }
-
-    pub fn next_deadline(&self) -> Millis {
-        if self.is_resting { self.rested_at.div_ceil(NANOS_PER_MILLI) } else { Millis::MAX }
     }
 
     pub fn has_cheap_ones(&self) -> bool {
@@ -65,15 +55,15 @@ impl<T: Table> Shard<T> {
 
     /// A table that is in a job holds up no other.
     pub(super) fn next_eviction(&mut self) -> Option<(usize, Work<T>)> {
-        self.evictions.is_resting = false;
+        let applies = self.pressure.eviction.is_some() && self.pressure.eviction_rest > 0;
+        let is_resting = self.evictions.rest.holds_back(applies, self.now);
         let (allowed, after) = (self.pressure.eviction?, self.evictions.last_slot + 1);
         if self.millis() >= self.evictions.revisited_at + REVISIT_INTERVAL {
             self.evictions.revisited_at = self.millis();
             let loaded = self.slots.iter().enumerate().filter(|(_, slot)| slot.is_loaded);
             loaded.for_each(|(index, _)| self.evictions.restart(index));
         }
-        if self.pressure.eviction_rest > 0 && self.now < self.evictions.rested_at {
-            self.evictions.is_resting = true;
+        if is_resting {
             return None;
         }
         let stages = (0..STAGES.len()).take_while(|&stage| STAGES[stage][0] <= allowed);
@@ -84,14 +74,6 @@ impl<T: Table> Shard<T> {
         let (stage, index) = waiting.find(|&(_, index)| self.slots[index].tables.is_some())?;
         self.evictions.last_slot = index;
         Some((index, Work::Evict(self.eviction_at(stage, index))))
-    }
-
-    /// Takes the time of a step that has just ended.
-    pub(super) fn rest_from_evicting(&mut self, time: Nanos) {
-        let began =
-            self.evictions.rested_at.clamp(self.now.saturating_sub(MAX_SAVED_TIME), self.now);
-        let steps = 1 + Nanos::from(self.pressure.eviction_rest);
-        self.evictions.rested_at = began + steps * time.min(MAX_CHARGE);
     }
 
     /// Moves a table past the stages that ask for no more than it has evicted.

@@ -138,7 +138,7 @@ impl<T: Table> Shard<T> {
                 }
             }
             Ok(Outcome::Evicted { eviction, more }) => {
-                self.rest_from_evicting(time);
+                self.evictions.rest.begin(time, self.pressure.eviction_rest, self.now);
                 if !more {
                     self.note_exhausted(index, eviction);
                 }

@@ -3,7 +3,10 @@
 //! A connection's requests go in the lane that suits their recent cost. Within a lane they are then
 //! alike enough to take turns by count, and only the few lanes need to be shared by time.
 
+use braidstream_replication::Millis;
+
 use super::Nanos;
+use super::rest::Rest;
 use crate::request::ClientId;
 use crate::{Request, Ticket};
 
@@ -81,6 +84,9 @@ pub(super) struct Lanes {
     /// Since when upkeep has had work at each of its turns, and whether that is over its patience.
     upkeep_busy_since: Option<Nanos>,
     is_upkeep_behind: bool,
+    /// What pipelines have taken since their last rest began.
+    pipelines_time: Nanos,
+    pipelines_rest: Rest,
     /// By port thread, and then by connection.
     costs: Vec<Vec<Cost>>,
 }
@@ -159,9 +165,23 @@ impl Lanes {
     /// Upkeep that is behind needs a full share, since every write is applied on each of its copies.
     #[inline]
     pub fn charge(&mut self, lane: Lane, time: Nanos) {
+        self.pipelines_time += if lane == Lane::Pipelined { time } else { 0 };
         let yields = lane == Lane::Upkeep && !self.is_upkeep_behind;
         let time = if yields { time * UPKEEP_YIELD } else { time };
         self.used[lane as usize] += time.clamp(1, MAX_CHARGE);
+    }
+
+    /// Whether pipelines must rest now, for `factor` times as long as they have run.
+    #[inline]
+    pub fn brakes_pipelines(&mut self, factor: u8, has_any: bool, now: Nanos) -> bool {
+        if let time @ 1.. = std::mem::take(&mut self.pipelines_time) {
+            self.pipelines_rest.begin(time, factor, now);
+        }
+        self.pipelines_rest.holds_back(factor > 0 && has_any, now)
+    }
+
+    pub fn next_deadline(&self) -> Millis {
+        self.pipelines_rest.next_deadline()
     }
 
     /// Ports reuse a connection's number. The next one counts its requests from the start again, and
@@ -224,6 +244,25 @@ mod tests {
             lanes.note_cost(ticket(sequence), time);
         }
         lanes
+    }
+
+    #[test]
+    fn under_the_brake_pipelines_get_their_part_of_the_time_and_are_woken_for_it() {
+        const BATCH: Nanos = 100_000;
+        let batches_in_a_second = |factor| {
+            let (mut lanes, mut now, mut batches) = (Lanes::default(), 0, 0);
+            while now < 1_000_000_000 {
+                if lanes.brakes_pipelines(factor, true, now) {
+                    now = lanes.next_deadline() * 1_000_000;
+                } else {
+                    lanes.charge(Lane::Pipelined, BATCH);
+                    lanes.charge(Lane::Quick, BATCH);
+                    (now, batches) = (now + BATCH, batches + 1);
+                }
+            }
+            batches
+        };
+        assert_eq!([0, 1, 9].map(|factor| (batches_in_a_second(factor) + 50) / 100), [100, 50, 10]);
     }
 
     #[test]

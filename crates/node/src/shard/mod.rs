@@ -20,6 +20,8 @@ mod kept_times;
 mod lanes;
 mod load;
 mod lookups;
+mod permit;
+mod rest;
 mod schedule;
 mod slot;
 mod tables;
@@ -228,7 +230,8 @@ impl<T: Table> Shard<T> {
     /// When to ask for a job again after there was none, if no input comes and no job finishes.
     pub fn next_deadline(&self) -> Millis {
         let sweep = if self.has_requests() { self.sweep_due } else { Millis::MAX };
-        sweep.min(self.expiry.next_deadline()).min(self.evictions.next_deadline())
+        let rests = self.evictions.rest.next_deadline().min(self.lanes.next_deadline());
+        sweep.min(self.expiry.next_deadline()).min(rests)
     }
 
     fn has_requests(&self) -> bool {

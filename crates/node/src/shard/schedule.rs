@@ -7,11 +7,12 @@ use braidstream_replication::prefetch::{prefetch_all, prefetch_slice};
 use super::flows::FlowId;
 use super::job::{Job, TaskWithBytes, Work};
 use super::lanes::Lane;
+use super::permit::{Permit, needs_round};
 use super::{NANOS_PER_MILLI, Nanos, Running, Shard, ShardHost};
-use crate::admission::{Verdict, Wait};
+use crate::admission::Wait;
 use crate::messages::Task;
 use crate::panics::contain;
-use crate::{Lookup, Pins, Request, Table, Upcoming};
+use crate::{Lookup, Pins, Table, Upcoming};
 
 /// Quick requests are chosen this many at a time, so that their cache misses can overlap...
 pub(super) const QUICK_REQUESTS: usize = 32;
@@ -42,12 +43,6 @@ pub enum Next<T: Table> {
     /// Begin them without waiting for the disk, and hand each back as an [input](super::ShardInput::LookedUp)
     /// once it has ended. The host may give up on any.
     Lookups(Vec<Lookup>),
-}
-
-/// A request with no key is run as a stale read, but may ask for the time.
-#[inline]
-fn needs_round(request: Request, is_stale_read: bool) -> bool {
-    !is_stale_read || request.is_keyless
 }
 
 impl<T: Table> Shard<T> {
@@ -132,6 +127,9 @@ impl<T: Table> Shard<T> {
         let stuck_after = self.settings.stuck_after * NANOS_PER_MILLI;
         let running =
             self.running.iter().filter(|job| self.now < job.started + stuck_after).count();
+        let has_pipelines = self.flows.has_ready(Lane::Pipelined);
+        let is_braked =
+            self.lanes.brakes_pipelines(self.pressure.pipeline_rest, has_pipelines, self.now);
         for lane in self.lanes.in_turn().into_iter().filter(|lane| running < lane.max_running()) {
             let next = match lane {
                 Lane::Upkeep => {
@@ -139,6 +137,7 @@ impl<T: Table> Shard<T> {
                     self.lanes.note_upkeep(next.is_some(), self.now);
                     next
                 }
+                Lane::Pipelined if is_braked => None,
                 _ => self.line_up(lane),
             };
             if next.is_some() || !self.turns.is_empty() {
@@ -197,7 +196,7 @@ impl<T: Table> Shard<T> {
         let lane_now = self.lanes.lane_of(client);
         // A quick flow has waited for this turn, and takes it though its depth has changed.
         let is_in_lane = lane_now == lane || (lane_now.is_quick() && lane.is_quick());
-        while let Some(verdict) = self.judge_first(id).filter(|_| is_in_lane) {
+        while self.judge_first(id).is_some() && is_in_lane {
             // One connection never occupies two threads.
             let is_its_job = |job: &&Running| job.ticket.is_some_and(|it| it.client() == client);
             if let Some(job) = self.running.iter().find(is_its_job) {
@@ -205,23 +204,23 @@ impl<T: Table> Shard<T> {
                 return None;
             }
             let partition = self.flows[id].requests[0].request().partition;
-            let first = &self.flows[id].requests[0];
-            let slot = &self.slots[self.slot_of(partition)];
-            let round = slot.round_for(&first.batch);
-            if matches!(verdict, Verdict::Run { is_stale_read } if needs_round(first.request(), is_stale_read))
-                && round > self.time.answered()
-            {
-                self.time.want(round, partition);
-                self.flows.await_round(id, round);
-                return None;
+            let permit = self.permit(id);
+            match permit {
+                Permit::AfterRound(round) => {
+                    self.time.want(round, partition);
+                    self.flows.await_round(id, round);
+                    return None;
+                }
+                Permit::AfterBudget(wait) => {
+                    self.flows[id].awaits = Some(wait);
+                    self.sweep_soon();
+                    self.flows.block(id, self.slot_of(partition));
+                    return None;
+                }
+                _ if self.flows[id].aside.is_none() => self.flows[id].awaits = None,
+                _ => {}
             }
-            if matches!(verdict, Verdict::Run { .. }) && self.waits_in_place(id) {
-                self.flows.block(id, self.slot_of(partition));
-                return None;
-            }
-            if let Verdict::Run { is_stale_read } = verdict
-                && !self.flows.is_behind_others(id, partition)
-                && !self.flows[id].requests[0].awaits_lookup()
+            if let Permit::Run { is_stale_read } = permit
                 && self.has_what_it_awaits(id)
                 && (is_stale_read || !self.is_past_kept_time(partition, id))
             {
@@ -241,7 +240,6 @@ impl<T: Table> Shard<T> {
                 self.flows.block(id, self.slot_of(partition));
                 return None;
             }
-            self.flows[id].awaits = None;
             let queued = self.flows[id].requests.pop_front()?;
             self.flows.set_aside(queued, lane_now);
         }

@@ -6,7 +6,7 @@ use super::Shard;
 use super::flows::{Flow, FlowId};
 use super::slot::is_reading;
 use crate::admission::{Verdict, Wait};
-use crate::messages::{Queued, weight};
+use crate::messages::Queued;
 use crate::time::Round;
 use crate::{Refusal, Request, Table};
 
@@ -111,26 +111,6 @@ impl<T: Table> Shard<T> {
             first.batch.round > self.time.answered() && !first.request().allows_stale;
         let lookup = first.awaits_lookup().then_some(Wait::Blocks);
         awaits.or(is_unanswered.then_some(Wait::Majority)).or(lookup)
-    }
-
-    /// What a short write needs of the budget, if it would find no room.
-    #[inline]
-    pub(super) fn lack_of_budget(&self, request: Request, body: &[u8]) -> Option<Wait> {
-        let (slot, bytes) = (&self.slots[self.slot_of(request.partition)], weight(body.len()));
-        let conditions = slot.conditions(self.pressure, self.millis());
-        let lacks = request.may_write
-            && !self.budgets.writes.has_room(request.ticket.client(), bytes, conditions);
-        lacks.then_some(Wait::WriteBudget(bytes))
-    }
-
-    /// If a short write has no room, nor will the rest of its connection's. So they all wait where they
-    /// are. Setting each aside would take the time that the node needs to make room.
-    pub(super) fn waits_in_place(&mut self, id: FlowId) -> bool {
-        let Flow { aside: None, requests, .. } = &self.flows[id] else { return false };
-        let (request, body) = requests[0].batch.get(requests[0].index);
-        let wait = T::is_cheap(body).then(|| self.lack_of_budget(request, body)).flatten();
-        self.flows[id].awaits = wait;
-        wait.inspect(|_| self.sweep_soon()).is_some()
     }
 
     #[inline]
