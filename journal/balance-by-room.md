@@ -11,7 +11,7 @@ Each node reports the idle part of its cores twice a second. That is the least o
 2. **It sheds only what its peers have room for.** If it has under two thirds of their idle time, it sheds until they are equally idle. If it waits several times as long as they do, it sheds a part that grows with its wait, and their quick answers count as room too.
 3. **Its actives return in steps**, after a rest, while it is as quick and as idle as its peers.
 
-A weight is now only a record of what a node was left with, from which its return starts. `testing/mutations/cluster.toml` names a scenario that fails without each rule. `LEAST_IDLE` and the scaling of loads in a backlog have none.
+A weight is now only a record of what a node was left with, from which its return starts. `testing/mutations/cluster.toml` names a scenario that fails without each rule.
 
 ## What real nodes showed
 
@@ -54,6 +54,20 @@ Each cell is the mean of three seeds: late seconds in the first minute and in th
 
 So it is better where waits mislead, and otherwise about the same.
 
+### Near the capacity
+
+The table's 173 handovers looked like a loss, since more requests were late. But the model also refuses what has waited a second, and nothing had counted that. These are eight equal servers on busy hosts for 120 s, with one seed each.
+
+| Capacity | Pinned: late, refused seconds | Balanced: late, refused | Handovers |
+|---|---|---|---|
+| 90 | 113, 18.8 | 113, 18.8 | 0 |
+| 100 | 99, 10.9 | 116, 7.4 | 18 |
+| 110 | 80, 3.4 | 92, 0.2 | 33 |
+| 120 | 58, 2.0 | 41, 0 | 53 |
+| 130 | 34, 0.3 | 19, 0 | 24 |
+
+So the moves use room that was idle. We tried giving nothing to a peer that had had a backlog in the last 10 s. That changed neither the handovers nor the late seconds much, and was dropped.
+
 ## Wrong guesses
 
 - **That a peer with far shorter waits has room.** Near the limit each checkpoint leaves a queue, and actives went round with them: 525 handovers on eight servers of 110. Quick answers now count only under 20 ms, and not while checkpoints are behind.
@@ -67,5 +81,5 @@ So it is better where waits mislead, and otherwise about the same.
 - Most of a rack's cost is its return: the survivors feed three nodes while they carry all the load, and none has room.
 - Flat out, the backlog wanders from node to node, and some actives follow it for no gain.
 - An heir is chosen by load, though a small rack's nodes have more replicas' work.
-- Late and hasty verdicts (K42) are unchanged, and each still takes all of a node's actives (K25).
+- Any verdict still takes all of a node's actives. [Working checkpoints](bugs/k25-080-slow-verdict-takes-all-actives.md) now seldom bring one.
 - The final rules have not been timed on real nodes, nor beside `--steal` or `--slow-syncs`, nor against `pin_actives`.

@@ -511,3 +511,20 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 | `a_stop_lets_an_open_transaction_end…` | After the buyer's close, the idler must still be served. So that close did not wait for the end of the second. |
 
 Three expected failures changed with their fixes. `scans_go_on_though_their_bookmarks_pass_the_bound` allows a second wave of rounds, and also tries twice the crowd. `a_scan_of_one_database_skips…in_memory` has a table that counts its databases' keys, as every real one does. `info_counts_the_keys_that_have_an_expiry` is still expected to fail, and no longer demands the field before it checks its value.
+## Overload and the balancer, made strict again
+
+| Test | What it had stopped catching | Now |
+|---|---|---|
+| `equal_machines_on_busy_hosts_keep_their_actives…` | Churn at capacities of 90 to 130% | `equal_machines_near_their_capacity_move_few_actives_and_refuse_less_for_it` has the old capacities and seeds. The old demand of no move was wrong from 110% on: [moves spare nine refusals in ten or more](balance-by-room.md#near-the-capacity). It demands that, at most 60 handovers, and bounds the late seconds by those with pinned actives. |
+| `in_an_overload_only_a_node_that_carries_less…` | A node that is far behind with less load than its peers | Its last step is back, with the same set-up and bound, as `in_an_overload_a_node_that_is_far_behind_with_half_of_its_peers_load_is_relieved`. |
+| `large_moves_go_slowly…` | Small copies that are not paced at all | `small_moves_between_nodes_without_room…` also has a lower bound, and a mutation. |
+| `quick_answers_are_no_room…` | Any shedding passed | The node must be left with between half of its capacity and all of it. |
+| `a_node_that_is_stuck…` | A hung disk beside peers without room | `a_hung_disk_costs_a_node_its_actives_in_time_though_its_peers_have_no_room` |
+| `hot_partitions_on_two_nodes…`, `scans_that_never_end…` | Load that stays uneven with room to spare | Unchanged. The old demand contradicts rule H6, and `even_load_moves_nothing_and_nor_does_uneven_load_with_room_to_spare`. |
+
+These were changed with [the fixes for an overload](bugs/new-overload-starves-the-checkpoints.md).
+
+| Test | Change | Why |
+|---|---|---|
+| `a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry`, an expected failure | Its node reports that its checkpoints are working. It also demands no verdict, and tries 20 s as well as 1 s. | Without that report it is the same node as in `a_slow_node_loses_its_actives_in_time…`, which demands the opposite. |
+| `keys_in_use_stay_while…`, `keys_in_use_go_too…` | From 13/16 of the limit they demand `Unused`, where they demanded `WithoutDeadlines`. Two cases at 12/16 keep the old demand. | Keeping actives' holds there stopped the writers. |

@@ -246,6 +246,18 @@ fn in_an_overload_a_node_that_stays_far_behind_sheds_only_once_a_peer_has_room()
 }
 
 #[test]
+fn in_an_overload_a_node_that_is_far_behind_with_half_of_its_peers_load_is_relieved() {
+    let mut world = evenly_loaded(5, 160, BUSY);
+    world.loads.extend(world.actives_of(WEAK).into_iter().map(|id| (id, BUSY / 64)));
+    for node in 0..5 {
+        let delays = world.delays.entry(node).or_default();
+        (delays.queue_ms, delays.requests) = (10, 10_000);
+    }
+    world.capacities = [(WEAK, (world.load_on(WEAK), WeightCause::Requests))].into();
+    world.run_until(12_000, |world| world.wait_on(WEAK) < 10);
+}
+
+#[test]
 fn in_an_overload_a_queue_that_favours_one_node_but_visits_all_moves_nothing() {
     for (usual, favoured, longest) in [(50, 180, 120), (20, 50, 70)] {
         let mut world = evenly_loaded(5, 160, BUSY);

@@ -1,8 +1,8 @@
 //! What faults and slow machines cost a cluster that has little room to spare (rules H6 and H7).
 
 use braidstream_cluster::{
-    Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, NodeInfo, PartitionStep, Rebalance, Settings,
-    SlowCause, Step,
+    CheckpointProgress, Command, Delays, FULL_LOAD, FULL_WEIGHT, Load, NodeInfo, PartitionStep,
+    Rebalance, Settings, SlowCause, Step,
 };
 use braidstream_replication::{Millis, NodeId, PartitionId};
 use rand::{RngExt, SeedableRng};
@@ -357,21 +357,97 @@ fn two_overloaded_survivors_shed_to_the_third() {
     world.run_until(8_000, |world| busiest(world) < FULL_LOAD * 138 / 100);
 }
 
-/// Three equal nodes are filled flat out, and the checkpoints of one are late for a second.
-#[test]
-#[should_panic(expected = "known bug:")]
-fn a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry() {
-    let mut world = on_servers(&[120; 3], 0);
+/// Three equal nodes are filled flat out, and node 0's writes wait for its checkpoints.
+fn with_late_checkpoints(capacity: Load, wait_ms: Millis, progress: CheckpointProgress) -> World {
+    let mut world = on_servers(&[capacity; 3], 0);
     world.run(3_000);
-    world.delays.entry(0).or_default().checkpoints_ms = 1_000;
-    world.run(1_000);
-    world.end_sickness();
-    world.run(5_000);
-    let (most, capacity) = (busiest(&world), world.servers[&0].capacity);
-    assert!(
-        most <= capacity,
-        "known bug: the node has lost all its actives, and a peer has {most}"
-    );
+    let delays = world.delays.entry(0).or_default();
+    (delays.checkpoints_ms, delays.checkpoints) = (wait_ms, progress);
+    world
+}
+
+#[test]
+fn a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry() {
+    for duration in [1_000, 20_000] {
+        let mut world = with_late_checkpoints(120, 1_000, CheckpointProgress::Moving);
+        world.run(duration);
+        assert_eq!(world.map.slowness(0), None);
+        world.end_sickness();
+        world.run(5_000);
+        assert!(busiest(&world) <= world.servers[&0].capacity, "a peer has {}", busiest(&world));
+    }
+}
+
+#[test]
+fn checkpoints_that_hang_or_never_catch_up_cost_a_node_its_actives_whatever_the_room() {
+    let cases = [(100, CheckpointProgress::Hung), (3_000, CheckpointProgress::Moving)];
+    for (capacity, (wait_ms, progress)) in
+        [900, 110].into_iter().flat_map(|n| cases.map(|it| (n, it)))
+    {
+        let mut world = with_late_checkpoints(capacity, wait_ms, progress);
+        world.run_until(900, |world| world.actives_on(0) == 0 && world.all_serve());
+    }
+}
+
+#[test]
+fn a_hung_disk_costs_a_node_its_actives_in_time_though_its_peers_have_no_room() {
+    let mut world = on_servers(&[110; 3], 0);
+    world.run(3_000);
+    world.hang_disk(0);
+    world.run_until(1_400, |world| world.actives_on(0) == 0 && world.all_serve());
+}
+
+/// Returns the handovers, the late seconds and the refused ones, with the actives pinned and then not.
+fn near_capacity(capacity: Load, seed: u64) -> [(usize, f64, f64); 2] {
+    [true, false].map(|pin_actives| {
+        let mut world = on_busy_hosts(&[capacity; 8], seed);
+        world.settings.pin_actives = pin_actives;
+        world.change_leader();
+        let (handovers, late) = cost_of(&mut world, 120_000);
+        let refused: f64 = world.servers.values().map(|server| server.refused).sum();
+        (handovers, late, refused / world.loads.values().sum::<Load>() as f64)
+    })
+}
+
+/// Evening out an overload makes more requests late, and spares most of those that would be refused.
+#[test]
+fn equal_machines_near_their_capacity_move_few_actives_and_refuse_less_for_it() {
+    for (seed, capacity) in (0..).zip([90, 110, 120, 130]) {
+        let [(_, pinned_late, pinned_refused), (handovers, late, refused)] =
+            near_capacity(capacity, seed);
+        let (most_late, most_refused) = match capacity {
+            ..100 => (pinned_late, pinned_refused),
+            100..120 => (1.2 * pinned_late, pinned_refused / 10.0),
+            120.. => (0.8 * pinned_late, 0.0),
+        };
+        assert!(
+            handovers <= 60 && late <= most_late && refused <= most_refused,
+            "{capacity}: {handovers} handovers, {late} s late, {refused} s refused"
+        );
+    }
+}
+
+/// Their idle time is within the noise of the kernel's ticks, so it shows no room.
+#[test]
+fn a_node_sheds_nothing_to_peers_with_a_trace_of_idle_time() {
+    let mut world = on_busy_hosts(&[100, 130, 130, 130], 0);
+    world.servers.values_mut().for_each(|it| (it.share_of_idle, it.host_wait_ms) = (0.1, 400));
+    assert_eq!(cost_of(&mut world, 30_000).0, 0);
+}
+
+/// A node reports only the load that it has served. Its takers get all that is asked for.
+#[test]
+fn a_node_whose_backlog_has_slowed_it_overfills_no_taker() {
+    for seed in 0..3 {
+        let mut world = on_servers(&[140; 3], seed);
+        world.run(5_000);
+        world.servers.get_mut(&0).unwrap().capacity = FULL_LOAD / 10;
+        for _ in 0..150 {
+            world.run(100);
+            assert!(busiest(&world) <= world.servers[&1].capacity, "seed {seed}");
+        }
+        assert!(world.load_on(0) < FULL_LOAD * 9 / 10, "seed {seed}");
+    }
 }
 
 #[test]
@@ -383,7 +459,8 @@ fn quick_answers_are_no_room_while_checkpoints_are_behind() {
         }
         let load = world.load_on(0);
         world.run(10_000);
-        assert_eq!(world.load_on(0) < load, sheds);
+        let (kept, capacity) = (world.load_on(0), world.servers[&0].capacity);
+        assert!(if sheds { (capacity / 2..capacity).contains(&kept) } else { kept == load });
     }
 }
 
@@ -417,6 +494,7 @@ fn small_moves_between_nodes_without_room_take_at_most_five_times_as_long() {
     });
     let allowed = 5 * with_room.max(1_000);
     assert!(without <= allowed, "they took {without} ms, against {with_room} ms");
+    assert!(without >= 3 * with_room, "even a small copy costs changes of the map");
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Server {
     pub share_of_idle: f64,
     /// The load that waited too long, times the seconds for which it did.
     pub late: f64,
+    /// The same for the load that it has refused.
+    pub refused: f64,
     first_checkpoint: Millis,
     speed: f64,
     utilisation: f64,
@@ -45,6 +47,8 @@ impl Server {
         let left = if is_checkpointing { LEFT_BY_CHECKPOINT } else { 1.0 };
         self.utilisation = load as f64 / (self.capacity as f64 * self.speed * left);
         let growth = (self.utilisation - 1.0) * SERVER_TICK as f64;
+        let excess_ms = (self.backlog_ms + growth - LONGEST_BACKLOG_MS).max(0.0);
+        self.refused += load as f64 / self.utilisation.max(1.0) * excess_ms / 1000.0;
         self.backlog_ms = (self.backlog_ms + growth).clamp(0.0, LONGEST_BACKLOG_MS);
         if self.wait_ms() >= LATE_MS {
             self.late += load as f64 * SERVER_TICK as f64 / 1000.0;
