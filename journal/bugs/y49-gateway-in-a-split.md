@@ -11,3 +11,5 @@ Rank 2. Fixed.
 **Test.** `in_a_split_a_gateway_serves_the_keys_that_the_nodes_do`, which was expected to fail before.
 
 **Cost.** If an active freezes and no election can end, writes go to it until its link times out. Those get `AMBIGUOUS`, where some got `TRYAGAIN`.
+
+**Another design** was built at the same time, and passed the tester's script too: the commit "Route a gateway by the maps of the nodes that it is linked to". It sends nothing to a frozen active, but takes 50 more lines and lets routes go back. It was reverted, since this one had landed.

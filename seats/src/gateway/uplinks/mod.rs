@@ -3,7 +3,6 @@
 mod farewell;
 mod leases;
 pub mod publisher;
-mod routes;
 mod sites;
 mod subscriptions;
 pub mod terms;
@@ -26,7 +25,6 @@ use smallvec::SmallVec;
 use self::farewell::Farewell;
 use self::leases::Leases;
 use self::publisher::Publisher;
-use self::routes::Routes;
 use self::sites::Sighting;
 pub use self::subscriptions::Confirm;
 use self::subscriptions::Subscriptions;
@@ -82,7 +80,8 @@ struct Atlas {
     router: Router,
     version: u64,
     chart: Chart,
-    routes: Routes,
+    /// See [`Chart::keep_unreplaced_actives`].
+    last_served: Vec<Route>,
     /// The last version that each node of this lineage has sent, on any link.
     told: BTreeMap<NodeId, u64>,
     /// Its charts are the port's too.
@@ -101,39 +100,23 @@ struct Attempt {
 }
 
 impl Atlas {
-    fn follow(
-        &mut self,
-        node: NodeId,
-        version: u64,
-        chart: Chart,
-        cluster: &Cluster,
-    ) -> Result<()> {
+    fn follow(&mut self, version: u64, mut chart: Chart, cluster: &Cluster) -> Result<()> {
         let is_ours =
             chart.lineage == self.chart.lineage || chart.replaces.contains(&self.chart.lineage);
         ensure!(
             is_ours && chart.routes.len() == self.chart.routes.len(),
             "it is of another cluster, or of one that was replaced; restart the gateway to use it"
         );
-        let (has_new_routes, is_newer) =
-            (self.routes.hear(node, version, &chart.routes), version > self.version);
-        if is_newer {
+        if version > self.version {
+            chart.keep_unreplaced_actives(&mut self.last_served);
+            leases::invalidate_moved_keys(&self.chart.routes, &chart.routes);
             if self.is_shown {
                 cluster.show(&chart, chart.front != self.chart.front);
             }
             (self.version, self.chart) = (version, chart);
-        }
-        if has_new_routes || is_newer {
             self.set_routes();
         }
         Ok(())
-    }
-
-    /// Its link has ended.
-    fn forget(&mut self, node: NodeId) {
-        leases::invalidate_keys_at(node, &self.routes);
-        if self.routes.forget(node) {
-            self.set_routes();
-        }
     }
 
     /// No write may be in flight when it moves, since the other site cannot tell what became of that.
@@ -145,7 +128,7 @@ impl Atlas {
                 "holding all requests, since another site among the seeds may have the sales"
             );
         }
-        for (id, route) in (0..).zip(self.routes.iter()) {
+        for (id, route) in (0..).zip(&self.chart.routes) {
             let active = route.active.filter(|_| !self.is_holding);
             let history = route.history ^ self.chart.lineage.0;
             self.router.set_route(id, Route { active, history });
@@ -182,13 +165,13 @@ impl EventLoop for Uplinks {
             let sent_at = self.cluster.millis(now);
             self.links.values_mut().for_each(|link| wire::put_ping(&mut link.output, sent_at));
             self.with_each_link(|link| link.beat(now));
-            self.leases.enforce(&self.atlas.routes, sent_at);
+            self.leases.enforce(&self.atlas.chart.routes, sent_at);
             self.note_backlogs(now);
             if self.farewell.is_none() {
                 self.dial_missing();
             }
             self.report_reach(now);
-            self.waits.follow_moves(|it| self.atlas.routes[usize::from(it)].active);
+            self.waits.follow_moves(|it| self.atlas.chart.routes[usize::from(it)].active);
         }
         let Self { links, waits, atlas, subscriptions, .. } = self;
         subscriptions.iter_mut().for_each(|it| it.step(links, &atlas.chart.live, is_beat, now));
@@ -237,7 +220,7 @@ impl Uplinks {
             atlas: Atlas {
                 router,
                 version: 0,
-                routes: Routes::new(&chart.routes),
+                last_served: chart.routes.clone(),
                 chart,
                 told: BTreeMap::new(),
                 is_shown: index == 0,
@@ -325,13 +308,9 @@ impl Uplinks {
             }
             self.atlas.told.insert(node, version);
         }
-        // A link that is open brings its node's charts, in their order.
-        if !self.links.contains_key(&node) || chart.lineage != self.atlas.chart.lineage {
-            self.atlas.follow(node, version, chart, &self.cluster)?;
-        }
+        self.atlas.follow(version, chart, &self.cluster)?;
         if !self.links.contains_key(&node) {
-            let link = Link::new(stream, self.poller.registry(), node as usize);
-            let mut link = link.inspect_err(|_| self.atlas.forget(node))?;
+            let mut link = Link::new(stream, self.poller.registry(), node as usize)?;
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_up(&mut link));
             wire::put_ping(&mut link.output, self.cluster.millis(Instant::now()));
             self.links.insert(node, link);
@@ -372,9 +351,7 @@ impl Uplinks {
                         atlas.told.insert(node, version);
                         if version != atlas.version {
                             let chart = wire::decode(chart)?;
-                            atlas.follow(node, version, chart, cluster).map_err(|_| Malformed)?;
-                        } else if atlas.routes.hear(node, version, &atlas.chart.routes) {
-                            atlas.set_routes();
+                            atlas.follow(version, chart, cluster).map_err(|_| Malformed)?;
                         }
                     }
                     Frame::Logins(logins) => {
@@ -382,7 +359,7 @@ impl Uplinks {
                         terms.apply(&atlas.chart, cluster);
                     }
                     Frame::Ping(sent_at) => leases.renew(node, sent_at),
-                    Frame::Invalidate([]) => leases::invalidate_keys_at(node, &atlas.routes),
+                    Frame::Invalidate([]) => leases::invalidate_keys_at(node, &atlas.chart.routes),
                     Frame::Invalidate(keys) => {
                         Invalidated::keys(keys).for_each(registry::invalidate)
                     }
@@ -432,7 +409,7 @@ impl Uplinks {
             self.publisher.handle_link_down(node);
             self.atlas.router.handle_link_down(node);
             self.waits.handle_link_down(node);
-            self.atlas.forget(node);
+            leases::invalidate_keys_at(node, &self.atlas.chart.routes);
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_down(node));
         }
     }
@@ -448,7 +425,7 @@ impl Uplinks {
     }
 
     fn report_reach(&self, at: Instant) {
-        let Atlas { chart: Chart { members, .. }, routes, .. } = &self.atlas;
+        let Chart { members, routes, .. } = &self.atlas.chart;
         let is_linked = |node| self.links.contains_key(&node);
         self.cluster.reaches.lock()[self.index] = Reach {
             at,
