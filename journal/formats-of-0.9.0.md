@@ -14,7 +14,7 @@
 |---|---|
 | Cluster version 4 | An expiring field's length beside its deadline. Stamps of the rules on programs. Turns for edits of the users. A site's former peers and losses. Whether the cluster has gateways. |
 | Data folder 7 | A count in the footer of an oldest run, and the times at which the node has run in `turns.json` |
-| Gateway's wire 5 | Typed refusals, looks and wakes, and frames for messages and events |
+| Gateway's wire 5 | Typed refusals, looks and wakes, and frames for messages, events and a new password |
 | Optional fields | In `status`, lag reports, a backup's head and `tail`'s positions |
 | The tools' commands | `BULKFLUSH` and `BULKGET` changed. Tools and nodes must be of one release, as before. |
 

@@ -652,7 +652,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [One `SORT GET`, or one write's invalidations, doubles a node's memory bound](y09-copies-pass-the-bound.md) |
 | 2 | Fixed | [Strangers get clients closed, and idle logins push out a gateway's links](y10-strangers-push-out-clients.md) |
 | 2 | Fixed | [A gateway loads functions through its seeds, with a thread for each](y23-gateway-loads-at-its-seeds.md) |
-| 2 | Partly fixed | [A gateway goes by old passwords, or an old `watch` mode](y24-gateway-keeps-old-terms.md) |
+| 2 | Fixed | [A gateway goes by old passwords, or an old `watch` mode](y24-gateway-keeps-old-terms.md) |
 | 2 | Fixed | [A gateway hides a damaged file, and never takes a certificate that came early](y25-gateway-and-bad-files.md) |
 | 2 | Fixed | [Loads, or their size, keep an admin from restricting a user](y26-loads-keep-an-admin-out.md) |
 | 2 | Fixed | [Changes of a library fill a standby's Raft log](y27-libraries-fill-a-standby.md) |

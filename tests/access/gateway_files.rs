@@ -140,7 +140,6 @@ fn idle_logins_at_a_full_port_close_no_link_of_a_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn a_gateway_logs_in_again_once_its_admin_password_has_changed() {
     let mut rig = Setup::nodes(1).partitions(1).init("").start();
     let old = rig.read("admin-password");
@@ -155,8 +154,5 @@ fn a_gateway_logs_in_again_once_its_admin_password_has_changed() {
     rig.edit_configs(|it| it.admin_password = Some("renewed".into()));
     until("the old one is withdrawn", || !logs_in_at(&rig, 0, &old));
     sleep(Duration::from_secs(2));
-    assert!(
-        listener.0.call(&["PING"]).is_ok(),
-        "known bug: its links had the old one, and were closed"
-    );
+    assert!(listener.0.call(&["PING"]).is_ok(), "its links had the old one, and were closed");
 }

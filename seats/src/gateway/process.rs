@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use braidstream_config::{Address, CONTROL_PORT_OFFSET, Listings};
+use braidstream_config::{Address, CONTROL_PORT_OFFSET, Listings, Secret};
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{Asker, ClientAccess, ClientCredentials};
 use braidstream_node::{ReplyMemory, RequestBatch, Settings, UnixMillis};
@@ -30,6 +30,7 @@ use crate::standing::Lookout;
 
 /// A pipeline's replies come from many nodes, and may wait this long to leave together.
 const SEND_PERIOD: Duration = Duration::from_micros(200);
+const REREAD_PERIOD: Duration = Duration::from_secs(1);
 const NO_PASSWORD: &str = "other machines can reach this gateway, and the cluster has no password; \
     set `password` in every node's config, or listen on loopback";
 
@@ -67,6 +68,8 @@ pub(super) struct Reach {
 /// What a gateway's threads share.
 pub(super) struct Cluster {
     pub admin: Admin,
+    /// That of `admin`, once it has been read again.
+    pub password: Mutex<Option<Secret>>,
     pub first_chart: Chart,
     pub reply_memory: ReplyMemory,
     /// By the order in which their uplinks were made.
@@ -128,6 +131,7 @@ impl Gateway {
         let reach = Reach { at: started, members, linked_members: 0, unreachable_partitions };
         let cluster = Arc::new(Cluster {
             admin,
+            password: Mutex::default(),
             members: first_chart.live_addresses().into(),
             first_chart,
             reaches: vec![reach; threads].into(),
@@ -139,6 +143,10 @@ impl Gateway {
             port,
         });
         cluster.take_logins(&welcome.logins);
+        let reader = Arc::downgrade(&cluster);
+        std::thread::Builder::new()
+            .name("password".into())
+            .spawn(move || follow_password(&reader))?;
         let spare = (0..threads).map(|index| Uplinks::new(cluster.clone(), index));
         let spare = spare.collect::<io::Result<Vec<_>>>()?;
         let listener_thread = spare.first().ok_or_else(|| anyhow!("it needs a thread"))?.outbox();
@@ -220,6 +228,17 @@ impl Cluster {
 
     pub fn instant(&self, millis: Millis) -> Instant {
         self.started + Duration::from_millis(millis)
+    }
+}
+
+/// It has a thread of its own, since the file's disk may hang.
+fn follow_password(cluster: &Weak<Cluster>) {
+    while let Some(cluster) = cluster.upgrade() {
+        if let Ok(password) = cluster.admin.password() {
+            *cluster.password.lock() = password;
+        }
+        drop(cluster);
+        std::thread::sleep(REREAD_PERIOD);
     }
 }
 

@@ -46,6 +46,7 @@ const GOODBYE: u8 = 16;
 const BEHIND: u8 = 17;
 const FLUSH: u8 = 18;
 const OFFER: u8 = 19;
+const PASSWORD: u8 = 20;
 
 /// A call's flags. A gateway of 0.8.0 sets only the first.
 const MAY_WRITE: u8 = 1;
@@ -116,6 +117,8 @@ pub enum Frame<'a> {
     /// With its map's version. It comes before any answer that relies on that map.
     Chart(u64, &'a [u8]),
     Logins(&'a [u8]),
+    /// To a node: the link counts as logged in with this from now on, if it is an admin password.
+    Password(&'a [u8]),
     Wake(Wake),
     /// To a node: it will send none.
     Leave(u64),
@@ -166,6 +169,7 @@ impl<'a> Frame<'a> {
             WELCOME => Self::Welcome(reader.0),
             CHART => Self::Chart(reader.varint()?, reader.0),
             LOGINS => Self::Logins(reader.0),
+            PASSWORD => Self::Password(reader.0),
             WAKE => Self::Wake(Wake { waiter: reader.varint()?, may_take: false }),
             OFFER => Self::Wake(Wake { waiter: reader.varint()?, may_take: true }),
             LEAVE => Self::Leave(reader.varint()?),
@@ -241,6 +245,10 @@ pub fn put_chart(out: &mut Vec<u8>, version: u64, chart: &Chart) {
 
 pub fn put_logins(out: &mut Vec<u8>, logins: &Logins) {
     put_frame(out, LOGINS, |out| put_value(out, logins));
+}
+
+pub fn put_password(out: &mut Vec<u8>, Secret(password): &Secret) {
+    put_frame(out, PASSWORD, |out| out.extend_from_slice(password.as_bytes()));
 }
 
 /// To a gateway: the waiter with this number should send another attempt.

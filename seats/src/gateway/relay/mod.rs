@@ -473,6 +473,8 @@ impl Relay {
             tracker,
             is_old,
             is_slowed,
+            address,
+            login,
             ..
         } = &mut peers[key];
         let (mut responses, mut has_stopped) = (Vec::new(), false);
@@ -489,6 +491,14 @@ impl Relay {
                 is_slowed.get_or_insert(false);
                 courier::send_messages(messages);
                 shared.gateway.broadcast(messages.to_vec());
+                return Ok(());
+            }
+            if let Frame::Password(password) = frame {
+                let access = &shared.config.access;
+                let new = access.log_in(password, address.ip());
+                new.into_iter()
+                    .filter(|it| access.require_admin(it).is_ok())
+                    .for_each(|it| *login = it);
                 return Ok(());
             }
             let Frame::Call { id, client, may_write, terms, tag, body } = frame else {

@@ -167,6 +167,7 @@ impl EventLoop for Uplinks {
             self.with_each_link(|link| link.beat(now));
             self.leases.enforce(&self.atlas.chart.routes, sent_at);
             self.note_backlogs(now);
+            self.terms.renew_logins(&mut self.links, &self.cluster);
             if self.farewell.is_none() {
                 self.dial_missing();
             }
@@ -314,7 +315,7 @@ impl Uplinks {
             self.subscriptions.iter_mut().for_each(|it| it.handle_link_up(&mut link));
             wire::put_ping(&mut link.output, self.cluster.millis(Instant::now()));
             self.links.insert(node, link);
-            self.terms.logins.insert(node, logins);
+            self.terms.hear_logins(node, logins);
             self.terms.watch.insert(node, watch);
             self.terms.apply(&self.atlas.chart, &self.cluster);
             self.atlas.router.handle_link_up(node);
@@ -355,7 +356,7 @@ impl Uplinks {
                         }
                     }
                     Frame::Logins(logins) => {
-                        terms.logins.insert(node, wire::decode(logins)?);
+                        terms.hear_logins(node, wire::decode(logins)?);
                         terms.apply(&atlas.chart, cluster);
                     }
                     Frame::Ping(sent_at) => leases.renew(node, sent_at),

@@ -3,21 +3,41 @@
 
 use std::collections::BTreeMap;
 
-use braidstream_config::DefaultWatchMode;
+use braidstream_config::{DefaultWatchMode, Secret};
 use braidstream_replication::NodeId;
 
+use super::Links;
 use crate::gateway::chart::Chart;
 use crate::gateway::process::Cluster;
-use crate::gateway::wire::Logins;
+use crate::gateway::wire::{self, Logins};
 
 /// What each node said last.
 #[derive(Default)]
 pub(super) struct Terms {
-    pub logins: BTreeMap<NodeId, Logins>,
+    logins: BTreeMap<NodeId, Logins>,
     pub watch: BTreeMap<NodeId, DefaultWatchMode>,
+    /// The gateway's own password, as it last gave it to each.
+    given: BTreeMap<NodeId, Secret>,
 }
 
 impl Terms {
+    pub fn hear_logins(&mut self, node: NodeId, logins: Logins) {
+        self.logins.insert(node, logins);
+        // It may now take a password that it ignored before.
+        self.given.remove(&node);
+    }
+
+    /// A node ends the links that logged in with a password that is withdrawn.
+    pub fn renew_logins(&mut self, links: &mut Links, cluster: &Cluster) {
+        let Some(password) = cluster.password.lock().clone() else { return };
+        for (&node, link) in links {
+            if self.given.get(&node) != Some(&password) {
+                wire::put_password(&mut link.output, &password);
+                self.given.insert(node, password.clone());
+            }
+        }
+    }
+
     pub fn apply(&self, chart: &Chart, cluster: &Cluster) {
         usual(&self.logins, chart).inspect(|logins| cluster.take_logins(logins));
         usual(&self.watch, chart).inspect(|&&mode| cluster.port().set_watch_mode(mode));
