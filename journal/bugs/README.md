@@ -122,7 +122,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 ### Access
 
 - The audit log misses restores, names some wrong users, and drops lines while its output is blocked. `ACL LOG` misses refused admin commands. [More](y28-gaps-in-the-audit-log.md)
-- Observers can have a node keep 17 MiB each, outside its budget. [More](y07-observers-frames.md)
 
 ### Commands
 
@@ -647,7 +646,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [Expiring fields made sizes wrong both ways](y05-expiring-fields-and-sizes.md) |
 | 2 | Fixed | [A replica hoards the changes that wait behind a `PERSIST`](y06-replica-hoards-deferred-changes.md) |
 | 2 | Fixed | [Gateways' input is outside a node's budget](y07-gateways-input-outside-the-budget.md) |
-| 2 | Open | [Observers' frames are outside a node's budget](y07-observers-frames.md) |
+| 2 | Fixed | [Observers' frames are outside a node's budget](y07-observers-frames.md) |
 | 2 | Fixed | [A gateway passes its own bound by `PUBLISH`, `KEYS` or `DBSIZE`](y08-gateway-passes-its-bound.md) |
 | 2 | Fixed | [One `SORT GET`, or one write's invalidations, doubles a node's memory bound](y09-copies-pass-the-bound.md) |
 | 2 | Fixed | [Strangers get clients closed, and idle logins push out a gateway's links](y10-strangers-push-out-clients.md) |

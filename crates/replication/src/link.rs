@@ -33,6 +33,9 @@ pub(crate) struct Link {
     /// The peer's hello, once it is accepted.
     pub peer: Option<Hello>,
 
+    /// What the host keeps of a frame that has not all arrived.
+    pub unfinished_bytes: usize,
+
     /// Encoded messages, which go before any data, in this order (rules S7 and W6).
     pub control: Vec<u8>,
     /// Streams with news. Those with little to send do so at once, and the others move to `bulk`.
@@ -125,6 +128,7 @@ impl Link {
             own_hello,
             is_hello_sent: false,
             peer: None,
+            unfinished_bytes: 0,
             control: Vec::new(),
             live: VecDeque::new(),
             bulk: VecDeque::new(),

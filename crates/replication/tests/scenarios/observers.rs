@@ -276,14 +276,28 @@ fn a_reader_that_shows_no_progress_for_long_loses_its_snapshot() {
     assert!(attempts_for_a_slow_reader(true, false) > 1);
 }
 
-/// Each of 256 observers may do so, and no budget counts what the host keeps for them.
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_observer_cannot_have_its_host_wait_for_a_frame_of_17_mib() {
     let mut cluster = observed(1);
     cluster.forge(OBSERVER, 0, |parts| parts.resize(17 << 20, 0));
     let wire = cluster.wire(OBSERVER, 0);
     let (frame, (_, link)) = (wire.in_flight.pop_back().unwrap(), wire.to);
     let taken = cluster.node(0).replicator.handle_bytes(link, &frame[..frame.len() - 1]);
-    assert!(taken > 0, "known bug: the link stays, and waits for the rest");
+    assert!(taken > 0, "the link stays, and waits for the rest");
+}
+
+#[test]
+fn observers_share_one_bound_for_unfinished_frames_and_the_longest_gives_way() {
+    let mut cluster = observed(1);
+    (1..3).for_each(|it| cluster.add_node(OBSERVER + it));
+    cluster.run(200);
+    let mut begin_frame = |observer, bytes: usize| {
+        cluster.forge(observer, 0, |parts| parts.resize(17 << 20, 0));
+        let wire = cluster.wire(observer, 0);
+        let (frame, (_, link)) = (wire.in_flight.pop_back().unwrap(), wire.to);
+        cluster.node(0).replicator.handle_bytes(link, &frame[..bytes]) == 0
+    };
+    let frames = [(OBSERVER, 9 << 20), (OBSERVER + 1, 6 << 20), (OBSERVER + 2, 2 << 20)];
+    assert_eq!(frames.map(|(observer, bytes)| begin_frame(observer, bytes)), [true; 3]);
+    assert_eq!(frames.map(|(observer, bytes)| begin_frame(observer, bytes)), [false, true, true]);
 }
