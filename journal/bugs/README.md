@@ -121,7 +121,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Access
 
-- The audit log misses restores, names some wrong users, and drops lines while its output is blocked. `ACL LOG` misses refused admin commands. [More](y28-gaps-in-the-audit-log.md)
 
 ### Commands
 
@@ -781,7 +780,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`promote` said that nothing else sold, while a third site did](new-second-standby-promotes-beside-the-seller.md) |
 | 3 | Fixed | [The login `watch` writes with no watch, by a script that declares no key](new-watch-login-writes-by-a-keyless-script.md) |
 | 3 | Fixed | [Over 1,024 gateway threads starve a partition](y11-crowd-of-gateways.md) |
-| 3 | Open | [The audit log misses refusals, restores and admin actions](y28-gaps-in-the-audit-log.md) |
+| 3 | Fixed | [The audit log misses refusals, restores and admin actions](y28-gaps-in-the-audit-log.md) |
 | 3 | Fixed | [In mid-upgrade, a new rule locks a user out of the old nodes](y29-new-rule-locks-out.md) |
 | 3 | Partly fixed | [`INFO` miscounts keys and expiries](y51-info-miscounts-keys.md) |
 | 3 | Partly fixed | [Differences from Valkey that were not listed](y52-unlisted-differences.md) |

@@ -1,11 +1,19 @@
 # Y28: the audit log misses refusals, restores and admin actions
 
-Rank 3. Open: the worse ranks took the time.
+Rank 3. Fixed.
 
-**Found by** testers (models). A refused admin command is in the audit log but not in `ACL LOG`, and some lines name the wrong user. The applications' password can run `restore` with no line. While the log's output is blocked, admin actions go on and their lines are dropped (K23).
+**Found by** testers (models). A refused admin command was in the audit log but not in `ACL LOG`. A gateway's change of functions was logged for the wrong user. The applications' password could run `restore` with no line. While the log's output was blocked, admin actions went on and their lines were dropped (K23).
 
-**Cause.** Each path writes its own line, or none. `restore` uses plain commands, so a node cannot tell it from an application.
+**Cause.** Each path wrote its own line, or none, and all lines shared one queue.
 
-**Tests,** expected to fail, in `tests/access/audit.rs`: `acl_log_shows_a_refused_admin_command` and `a_restore_needs_an_admin_or_is_logged`.
+**Fix.**
 
-**One part is [fixed](new-named-login-counts-as-a-pipeline.md).** Each login of redis-py sends a subcommand that we lack, which was logged as a denial. `an_unknown_subcommand_is_no_denial_for_a_user_who_may_run_everything` now passes.
+- The admin server tells the port of a refusal, which adds it to `ACL LOG`.
+- A gateway logs an edit itself, with its author, since [edits became orders](../one-order-of-rules.md).
+- Every `restore` and `import` first takes a marker by `BULKFENCE`, and the port logs who does. It needs no admin, since that user could write the same keys one by one.
+- Admins' actions have 16 MiB of the log's queue to themselves, which is about 100,000 lines. Past that they are only counted. To refuse them instead would let a stuck log keep an operator from repairing the cluster.
+- [Redis-py's logins](new-named-login-counts-as-a-pipeline.md) are no denials.
+
+**Cost.** A blocked log holds up to 18 MiB.
+
+**Tests.** In `tests/access/audit.rs`: `acl_log_shows_a_refused_admin_command`, `a_restore_is_logged` and `an_unknown_subcommand_is_no_denial_for_a_user_who_may_run_everything`. In `tests/surroundings/pipes.rs`: `a_blocked_log_keeps_the_admins_actions`.

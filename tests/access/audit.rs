@@ -174,11 +174,10 @@ fn acl_log_says_what_it_says_on_valkey() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn acl_log_shows_a_refused_admin_command() {
     let (rig, mut admin) = with_passwords(1);
     assert_refused(braidstream_rig::outcome(rig.unprivileged_command("drain 0")), "admin password");
-    assert!(admin.call("ACL LOG").contains("braid"), "known bug: only the audit log has it");
+    assert!(admin.call("ACL LOG").contains("braid"), "only the audit log has it");
 }
 
 #[test]
@@ -192,11 +191,11 @@ fn an_unknown_subcommand_is_no_denial_for_a_user_who_may_run_everything() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
-fn a_restore_needs_an_admin_or_is_logged() {
+fn a_restore_is_logged() {
     let (rig, _) = with_passwords(1);
     rig.run("backup --to saved --link-tls observer");
     rig.clear_log(0);
     let restored = braidstream_rig::outcome(rig.unprivileged_command("restore --from saved"));
-    assert!(restored.is_err() || rig.log(0).contains("audit"), "known bug: it leaves no line");
+    restored.unwrap();
+    rig.wait_for_log(0, "action=\"the start of a restore or import\"");
 }

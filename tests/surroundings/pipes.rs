@@ -87,6 +87,21 @@ fn a_log_that_flows_again_says_that_lines_were_lost() {
 }
 
 #[test]
+fn a_blocked_log_keeps_the_admins_actions() {
+    let (mut rig, (reader, writer)) = (running(1), full_pipe());
+    let mut node = restart_node(&mut rig, writer.into());
+    fill(&rig);
+    // Each of these is logged, and together they take more room than other lines have.
+    let (mut admin, name) = (rig.wire(0), "x".repeat(4000));
+    (0..600).for_each(|_| assert_eq!(admin.call(&format!("acl setuser shop ~{name}")), "OK"));
+    assert_eq!(admin.call("acl setuser backdoor"), "OK");
+    let mut lines = BufReader::new(reader).lines().map_while(Result::ok);
+    let reading = std::thread::spawn(move || lines.any(|line| line.contains("SETUSER backdoor")));
+    node.signal(Signal::TERM).unwrap();
+    assert!(reading.join().unwrap());
+}
+
+#[test]
 fn no_command_panics_when_its_reader_has_left() {
     let rig = running(1);
     let (node, folder) = (rig.address(0), tempfile::tempdir().unwrap());

@@ -86,7 +86,7 @@ impl<T: Table> Admin<T> {
         let is_from_gateway = matches!(request, Request::EditTurn | Request::EditUsers(_));
         if request.needs_admin_password() && (is_from_gateway || !asker.is_named_admin) {
             self.credentials.access.require_admin(&asker.login).inspect_err(|_| {
-                asker.actor.denied("braid", "admin", "toplevel", request.summary().as_bytes());
+                self.port.note_denial(&asker.actor, &request.summary());
             })?;
         }
         if !request.is_audited() {

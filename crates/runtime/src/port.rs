@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use braidstream_cluster::Map;
 use braidstream_config::Config;
+use braidstream_net::audit::Actor;
 use braidstream_net::{Asker, ClientAccess};
 use braidstream_node::{Answer, Replies, Request, RequestBatch, TimeReply, UnixMillis};
 use braidstream_replication::{Millis, NodeId};
@@ -44,6 +45,10 @@ pub trait ClientPort: Send + Sync + 'static {
     }
     /// Hears of a [slow request](SLOW_REQUEST), on the thread that ran it, before it is answered.
     fn note_slow(&self, _request: Request, _body: &[u8], _time: Duration) {}
+    /// Logs that an admin request was refused, since its sender is no admin.
+    fn note_denial(&self, actor: &Actor, request: &str) {
+        actor.denied("braid", "admin", "toplevel", request.as_bytes());
+    }
     /// Takes what another node gave to [`Gateway::broadcast`].
     fn hear(&self, _note: &[u8]) {}
     /// Some of that node's notes may never arrive. Its later ones come only after this call. It also

@@ -69,6 +69,13 @@ pub fn note_denial(actor: &Actor, command: &str, denial: Denial, context: Contex
     add(reason, context, object, actor.user.as_bytes(), client);
 }
 
+/// Its connection is on another thread, so the entry has only its address.
+pub fn note_admin_denial(actor: &Actor, request: &str) {
+    actor.denied("braid", "admin", Context::TopLevel.into(), request.as_bytes());
+    let client = format!("addr={} user={}", actor.address, actor.user);
+    add("command", Context::TopLevel, b"braid", actor.user.as_bytes(), client);
+}
+
 fn add(reason: &'static str, context: Context, object: &[u8], user: &[u8], client: String) {
     let [object, user] = [object, user].map(|it| it[..it.len().min(KEPT_BYTES)].to_vec());
     let (cause, now) = (Cause { reason, context, object, user }, unix_millis());

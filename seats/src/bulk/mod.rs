@@ -20,6 +20,7 @@ pub use self::libraries::{
 };
 pub use self::pipeline::Pipeline;
 pub use self::reader::{BulkReader, DumpedKey, partition_keys};
+pub(crate) use self::run::begins_run;
 pub(crate) use self::run::intents_key;
 pub use self::run::{Run, is_own_key, read_marker};
 pub use self::writer::{BulkWriter, OpenCollection};

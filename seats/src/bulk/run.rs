@@ -16,7 +16,7 @@ use serde::Serialize;
 use super::pipeline::Pipeline;
 use super::{BulkWriter, RELEASE};
 use crate::port::partition_of;
-use crate::resp::{OwnedReply, key_slot};
+use crate::resp::{Args, OwnedReply, key_slot};
 
 /// It is in the cluster from before a run's first key is written until after its last.
 const MARKER_KEY: &[u8] = b"braidstream:unfinished-restore";
@@ -189,6 +189,11 @@ pub fn read_marker(admin: &Admin) -> Result<Option<Vec<u8>>> {
 
 fn marker(pipeline: &mut Pipeline) -> Result<Option<Vec<u8>>> {
     Ok(pipeline.call(&[b"GET", MARKER_KEY])?.as_bytes().map(Vec::from))
+}
+
+/// Whether a `BULKFENCE` request takes the marker, as every run does before it writes.
+pub(crate) fn begins_run(args: Args) -> bool {
+    args.len() == 4 && args[1] == *MARKER_KEY
 }
 
 /// Only a run can write such keys. A backup that was taken during one holds them.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use braidstream_cluster::Map;
 use braidstream_config::{DefaultWatchMode, Listings};
+use braidstream_net::audit::Actor;
 use braidstream_net::mailbox::Outbox;
 use braidstream_net::{ClientAccess, Door, Poller};
 use braidstream_node::{Answer, Request};
@@ -220,6 +221,10 @@ impl ClientPort for Port {
             Some(thread) => thread.outbox.send(Message::SlowRequest(ticket, words, time)),
             None => self.tell_relay(relay::Message::SlowRequest(ticket, words, time)),
         }
+    }
+
+    fn note_denial(&self, actor: &Actor, request: &str) {
+        crate::acl::log::note_admin_denial(actor, request);
     }
 
     fn hear(&self, messages: &[u8]) {

@@ -37,6 +37,9 @@ impl Session {
         if self.is_tracking() {
             self.note_untrackable_reads(spec, args);
         }
+        if spec.info.name == "bulkfence" && crate::bulk::begins_run(args) {
+            self.actor().changed("the start of a restore or import");
+        }
         if self.is_queueing {
             self.transaction.queue(spec, args, script.as_deref())?;
             self.note_queued_writes(spec, args);
