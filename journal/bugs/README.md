@@ -115,13 +115,6 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - A client that sends a removed node nothing for 10 s gets a connection error at its next request there, and then recovers as after a kill. [More](new-quiet-client-misses-farewell.md)
 - With `watch = "unguarded"`, if a connection's `WATCH` was redirected, and its next transaction is a plain one on that slot, that gets `EXECABORT`, however much later it comes. `UNWATCH` avoids it. [More](new-plain-transaction-gets-nil.md)
 
-### Gateways
-
-- When the admin password that its links logged in with is withdrawn, they close, and so do its subscribers. [More](y24-gateway-keeps-old-terms.md)
-
-### Access
-
-
 ### Commands
 
 - After many large elements with names of over about 55 bytes are overwritten or deleted on disk, a listing can meet the limit on blocks, until a merge. [More](new-scan-loads-old-values.md)
@@ -659,7 +652,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A backlog of 4 s on a gateway's link fails every read](y46-backlog-fails-every-read.md) |
 | 2 | Fixed | [A gateway's pipeline waits 40 s, and its `RANDOMKEY` 20 s](y47-gateway-waits-too-long.md) |
 | 2 | Fixed | [`CLUSTERSCAN` never ends at a gateway](y48-clusterscan-never-ends.md) |
-| 2 | Open | [In a split, a gateway serves nothing, though nodes do](y49-gateway-in-a-split.md) |
+| 2 | Fixed | [In a split, a gateway serves nothing, though nodes do](y49-gateway-in-a-split.md) |
 | 2 | Fixed | [One transaction of `RESTORE`s stops a partition for 15 s](y50-restores-hold-a-partition.md) |
 | 2 | Fixed | [With data on disk, copying a partition again never ended](y64-copying-again-never-ends.md) |
 | 2 | Fixed | [A full standby refused the deletions that would have freed it](y65-full-standby-stays-full.md) |
