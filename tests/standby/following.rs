@@ -246,6 +246,42 @@ fn a_lost_site_with_its_own_certificates_lists_its_lost_writes_and_follows() {
 }
 
 #[test]
+fn a_standby_and_tail_go_on_however_many_restarts_of_single_nodes_they_have_missed() {
+    let (mut source, standby) = start_both(setup(3), setup(1));
+    source.say("MSET {a}kept ada {a}refunded bob");
+    let follower = follow(&source, &standby);
+    let mut tail = Process::spawn(source.command("tail --output lines")).unwrap();
+    catch_up(&standby);
+    until("tail has a position", || {
+        source.path("lines").exists() && source.read("lines").contains("bob")
+    });
+    tail.signal(rustix::process::Signal::TERM).unwrap();
+    assert!(exit_of(&mut tail).success());
+    drop(follower);
+
+    source.say("DEL {a}refunded");
+    let epoch = |rig: &Rig| rig.status().map.assignment(rig.partition_of("{a}")).unwrap().epoch;
+    let (first, mut turns) = (epoch(&source), (0..3).cycle());
+    // An election that is called again before it ends leaves no branch.
+    while epoch(&source) < first + 100 {
+        let node = turns.next().unwrap();
+        source.cluster.kill(node).unwrap();
+        source.start_all();
+    }
+    source.disconnect();
+    let forgotten = source.cluster.admin().branches(&[(source.partition_of("{a}"), 3)]);
+    assert_eq!(forgotten.unwrap(), [None]);
+    source.say("SET {a}sold eve");
+    let _follower = follow(&source, &standby);
+    catch_up(&standby);
+    assert_equal(&source, &standby);
+    let before = source.read("lines").len();
+    let _tail = Process::spawn(source.command("tail --output lines")).unwrap();
+    until("tail goes on", || source.read("lines").contains("eve"));
+    assert!(!source.read("lines")[before..].contains("ada"), "it has started again");
+}
+
+#[test]
 fn after_more_elections_than_a_copy_remembers_a_standby_asks_and_the_rest_go_on() {
     let (mut source, standby) = start_both(setup(1), setup(1));
     source.say("MSET {a}kept ada {a}refunded bob");

@@ -234,7 +234,6 @@ fn an_observer_hears_that_all_disks_went_back_however_long_ago() {
 }
 
 #[test]
-#[should_panic(expected = "known bug:")]
 fn an_observer_that_lost_nothing_goes_on_however_many_elections_it_missed() {
     let goes_on_after = |elections| {
         let mut cluster = Cluster::with_settings(1, small_settings());
@@ -251,8 +250,33 @@ fn an_observer_that_lost_nothing_goes_on_however_many_elections_it_missed() {
         cluster.restart(OBSERVER);
         assert_eq!(cluster.text(OBSERVER, 0), "seat=sold");
         cluster.run(500);
+        assert_eq!(cluster.on(OBSERVER).commit(0), cluster.on(0).commit(0));
+        assert_eq!(cluster.count(0, OBSERVER, Message::SnapshotStart { since: 0 }), 0);
         cluster.node(OBSERVER).divergences == 0
     };
     assert!(goes_on_after(60));
-    assert!(goes_on_after(70), "known bug: its branch is forgotten");
+    assert!(goes_on_after(70) && goes_on_after(300));
+}
+
+#[test]
+fn only_an_election_that_cannot_have_lost_a_commit_keeps_the_tag() {
+    let mut cluster = Cluster::new(1);
+    let mut tags = Vec::new();
+    let mut is_new_after = |cluster: &mut Cluster, winner| {
+        tags.push(cluster.on(winner).history(0).0.last().unwrap().id.tag);
+        cluster.appoint(0, winner);
+        cluster.settle();
+        !tags.contains(&cluster.on(winner).history(0).0.last().unwrap().id.tag)
+    };
+    for node in [0, 1, 2, 0] {
+        cluster.restart(node);
+        cluster.raise_epoch(0);
+        assert!(!is_new_after(&mut cluster, (node + 1) % 3), "node {node} has restarted");
+    }
+    cluster.raise_epoch(0);
+    (0..3).for_each(|node| cluster.restart(node));
+    assert!(is_new_after(&mut cluster, 0), "all have restarted");
+    cluster.raise_epoch(0);
+    cluster.edit(0, |entry| entry.forced_epoch = entry.epoch);
+    assert!(is_new_after(&mut cluster, 0), "it was forced");
 }
