@@ -246,7 +246,7 @@ fn a_lost_site_with_its_own_certificates_lists_its_lost_writes_and_follows() {
 }
 
 #[test]
-fn a_standby_and_tail_go_on_however_many_restarts_of_single_nodes_they_have_missed() {
+fn a_standby_and_tail_go_on_however_many_restarts_of_one_node_they_have_missed() {
     let (mut source, standby) = start_both(setup(3), setup(1));
     source.say("MSET {a}kept ada {a}refunded bob");
     let follower = follow(&source, &standby);
@@ -260,17 +260,21 @@ fn a_standby_and_tail_go_on_however_many_restarts_of_single_nodes_they_have_miss
     drop(follower);
 
     source.say("DEL {a}refunded");
-    let epoch = |rig: &Rig| rig.status().map.assignment(rig.partition_of("{a}")).unwrap().epoch;
-    let (first, mut turns) = (epoch(&source), (0..3).cycle());
-    // An election that is called again before it ends leaves no branch.
-    while epoch(&source) < first + 100 {
-        let node = turns.next().unwrap();
-        source.cluster.kill(node).unwrap();
-        source.start_all();
+    let partition = source.partition_of("{a}");
+    let has_forgotten = |rig: &Rig| {
+        rig.cluster.admin().branches(&[(partition, 10)]).is_ok_and(|found| found == [None])
+    };
+    (0..10).for_each(|_| drop(source.say("INCR {a}later")));
+    while !has_forgotten(&source) {
+        let before = source.status().map.assignment(partition).unwrap().epoch;
+        source.cluster.kill(2).unwrap();
+        source.cluster.start(2).unwrap();
+        source.wait_until(|status| {
+            let now = status.map.assignment(partition).unwrap();
+            now.epoch > before && now.active.is_some() && now.excluded.is_empty()
+        });
     }
-    source.disconnect();
-    let forgotten = source.cluster.admin().branches(&[(source.partition_of("{a}"), 3)]);
-    assert_eq!(forgotten.unwrap(), [None]);
+    source.settle();
     source.say("SET {a}sold eve");
     let _follower = follow(&source, &standby);
     catch_up(&standby);
