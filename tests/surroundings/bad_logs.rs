@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use braidstream_chaos::lab::Knob;
-use braidstream_rig::{Rig, eventually};
+use braidstream_rig::{Rig, eventually, show};
 
 use crate::bad_checkpoints::{
     NODE, accept_loss, await_operator, break_inode, fill_checkpoint, restart, start_with_unreadable,
@@ -154,8 +154,11 @@ fn damage_to_the_last_write_before_a_clean_stop_is_noticed() {
 
 /// Kills the only node with the last writes, and spoils the frame of its log that has `text`.
 fn spoil_frame_with(rig: &mut Rig, text: &str) {
+    spoil_frame_in(rig, segment(rig), text);
+}
+
+fn spoil_frame_in(rig: &mut Rig, file: PathBuf, text: &str) {
     rig.cluster.kill(NODE).unwrap();
-    let file = segment(rig);
     let mut bytes = fs::read(&file).unwrap();
     let at = memchr::memmem::find(&bytes, text.as_bytes()).unwrap();
     bytes[at] ^= 1;
@@ -237,6 +240,34 @@ fn a_gap_in_the_only_current_log_of_three_costs_no_later_write() {
                 Some("last5000")
             );
         }
+    }
+}
+
+#[test]
+fn a_second_gap_before_the_first_costs_only_its_own_writes() {
+    for was_forced in [false, true] {
+        let mut rig = running(1);
+        let writes = ["gap Q7xZ", "first ada", "gap W9yK", "second bo", "third cy"];
+        writes.iter().for_each(|it| drop(rig.say(&format!("SET {{s}}{it}"))));
+        fill(&rig);
+        let file = segment(&rig);
+        spoil_frame_with(&mut rig, "W9yK");
+        assert!(restart(&mut rig));
+        await_operator(&rig);
+        if was_forced {
+            accept_loss(&rig);
+            rig.disconnect();
+            rig.ask_until_served(&["SET", "{s}third", "di"]);
+        }
+        spoil_frame_in(&mut rig, file, "Q7xZ");
+        restart(&mut rig);
+        if !was_forced || rig.log(NODE).contains("the data folder is damaged") {
+            accept_loss(&rig);
+        }
+        rig.disconnect();
+        assert_filled(&rig);
+        let found = rig.ask_until_served(&["MGET", "{s}first", "{s}second", "{s}third"]);
+        assert_eq!(show(&found), if was_forced { "ada bo di" } else { "ada bo cy" });
     }
 }
 

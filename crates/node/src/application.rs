@@ -300,8 +300,8 @@ pub trait Table: Sized + Send + 'static {
 
 /// Keeps the writes that follow a gap in the log. It leaves its table as that is.
 pub trait Salvager: Send {
-    /// Takes the next change. That may build on writes that were lost in a gap.
-    fn take(&mut self, change: &[u8]);
+    /// Takes them in order. Chunks that no end follows do not count.
+    fn take(&mut self, next: braidstream_replication::Salvaged);
 
     /// The changes that make those writes after the table's pending ones, and after a record at `seqno`.
     /// They are committed all at once, or never.

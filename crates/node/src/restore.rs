@@ -6,7 +6,7 @@ use braidstream_log::Restore;
 use braidstream_log::run::Stack;
 use braidstream_replication::journal::{Replay, Standing};
 use braidstream_replication::{
-    Changes, Malformed, PartitionId, Salvage, Seqno, Snapshot, State, StoredCopy,
+    Changes, Malformed, PartitionId, Salvage, Salvaged, Seqno, Snapshot, State, StoredCopy,
 };
 
 use crate::arrival::Arrival;
@@ -40,7 +40,9 @@ impl<T: Table> Restored<T> {
     pub fn finish(mut self) -> io::Result<(StoredCopy<()>, T)> {
         self.0.apply_gathered();
         let committed = self.1.committed();
-        std::mem::take(&mut self.1).finish().for_each(|change| self.2.take(&mut self.0, &change));
+        std::mem::take(&mut self.1)
+            .finish()
+            .for_each(|change| self.2.take(&mut self.0, Salvaged::Change(&change)));
         if let (Salvaging::Begun(salvager), Some(Standing { end: (_, last), .. })) =
             (std::mem::take(&mut self.2), self.0.standing())
         {
@@ -71,7 +73,7 @@ impl<T: Table> Restored<T> {
         self.0.replay(entry)?;
         match self.is_stand_in() {
             true => self.salvage(Some(entry)),
-            false => (self.1, self.2) = Default::default(),
+            false => self.forget_salvage(),
         }
         Ok(())
     }
@@ -105,7 +107,11 @@ impl<T: Table> Replay for Restored<T> {
     }
 
     fn salvage(&mut self, entry: Option<&[u8]>) {
-        self.1.read(entry, |change| self.2.take(&mut self.0, change));
+        self.1.read(entry, |next| self.2.take(&mut self.0, next));
+    }
+
+    fn forget_salvage(&mut self) {
+        (self.1, self.2) = Default::default();
     }
 
     fn mark_damaged(&mut self) {
@@ -114,7 +120,7 @@ impl<T: Table> Replay for Restored<T> {
 
     fn stand_in(&mut self) {
         self.0.stand_in();
-        (self.1, self.2) = Default::default();
+        self.forget_salvage();
     }
 
     fn is_stand_in(&self) -> bool {
@@ -141,13 +147,13 @@ enum Salvaging {
 }
 
 impl Salvaging {
-    fn take<T: Table>(&mut self, copy: &mut StoredCopy<Restoring<T>>, change: &[u8]) {
+    fn take<T: Table>(&mut self, copy: &mut StoredCopy<Restoring<T>>, next: Salvaged) {
         if let Self::NoGap = self {
             *self = Self::begin(copy).map_or(Self::Impossible, Self::Begun);
         }
         // A panic costs only that change.
         if let Self::Begun(salvager) = self {
-            _ = contain(|| salvager.take(change));
+            _ = contain(|| salvager.take(next));
         }
     }
 

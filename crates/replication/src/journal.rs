@@ -43,6 +43,9 @@ pub trait Replay: Default + Send + 'static {
     /// stands for a further gap. It must stay the copy that it was before the first.
     fn salvage(&mut self, _entry: Option<&[u8]>) {}
 
+    /// A whole snapshot has followed those entries, and will be replayed next.
+    fn forget_salvage(&mut self) {}
+
     /// Notes that entries after the ones replayed so far were lost.
     fn mark_damaged(&mut self);
 

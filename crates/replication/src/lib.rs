@@ -57,7 +57,7 @@ pub use replicator::{
     ReadTicket, Replicator, dials,
 };
 pub use restore::{CopyImage, StoredCopy};
-pub use salvage::Salvage;
+pub use salvage::{Salvage, Salvaged};
 pub use settings::{Identity, Settings};
 pub use state::{
     MAX_CHANGE_BYTES, MAX_NOTE_BYTES, MAX_RECORD_BYTES, SNAPSHOT_CHUNK_BYTES, Snapshot, State,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::entry::Entry;
 use crate::journal::{Image, Replay, Standing};
 use crate::log::Log;
-use crate::salvage::Salvaged;
+use crate::salvage::Remade;
 use crate::wire::Data;
 use crate::{Epoch, History, Malformed, Seqno, Snapshot, State};
 
@@ -24,7 +24,7 @@ pub struct StoredCopy<S> {
     /// See [`Entry::CommittedAlone`].
     pub(crate) committed_alone: (Seqno, Seqno),
     /// It is not journaled either, since each start reads past the gap again.
-    pub(crate) salvaged: Option<Box<Salvaged>>,
+    pub(crate) salvaged: Option<Box<Remade>>,
 }
 
 impl<S> StoredCopy<S> {

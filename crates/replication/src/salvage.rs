@@ -12,7 +12,7 @@ use crate::wire::Data;
 use crate::{Epoch, Seqno, State, StoredCopy};
 
 /// The changes that bring a copy up to the end of its journal, but for the gaps' own writes.
-pub(crate) struct Salvaged {
+pub(crate) struct Remade {
     /// The copy's last record. They fit no other log.
     after: (Epoch, Seqno),
     /// How many of the changes that they stand for are known to have been committed.
@@ -30,11 +30,11 @@ impl<S: State> StoredCopy<S> {
 
     /// Takes changes that apply after the pending ones. See [`Salvage::committed`].
     pub fn keep_salvaged(&mut self, changes: Vec<Vec<u8>>, committed: u64) {
-        let salvaged = Salvaged { after: self.end(), committed, changes };
+        let salvaged = Remade { after: self.end(), committed, changes };
         self.salvaged = Some(Box::new(salvaged)).filter(|it| !it.changes.is_empty());
     }
 
-    pub(crate) fn salvaged(&self) -> Option<&Salvaged> {
+    pub(crate) fn salvaged(&self) -> Option<&Remade> {
         self.salvaged.as_deref().filter(|it| it.after == self.end())
     }
 
@@ -47,31 +47,72 @@ impl<S: State> StoredCopy<S> {
     }
 }
 
+/// What a journal has after a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Salvaged<'a> {
+    /// It may build on what was lost in a gap.
+    Change(&'a [u8]),
+    /// Of a snapshot that has what changed after this seqno, unless its start was lost too.
+    Chunk(Option<Seqno>, &'a [u8]),
+    /// The chunks since the last of these count, or else their snapshot was given up.
+    SnapshotEnd { counts: bool },
+}
+
 /// Takes a journal from any entry on, and leaves out what was aborted or rolled back.
 #[derive(Default)]
 pub struct Salvage {
     /// The prepares whose fate is not known yet.
     pending: VecDeque<(Seqno, Vec<u8>)>,
     committed: u64,
+    last_commit: Seqno,
+    /// The range of the last snapshot that began, until it ends.
+    snapshot: Option<(Seqno, Seqno)>,
+    has_chunks: bool,
 }
 
 impl Salvage {
-    /// Gives `take` the changes whose fate this entry settles. `None` stands for a gap.
-    pub fn read(&mut self, entry: Option<&[u8]>, mut take: impl FnMut(&[u8])) {
+    /// Gives `take` what this entry settles. `None` stands for a gap.
+    pub fn read(&mut self, entry: Option<&[u8]>, mut take: impl FnMut(Salvaged)) {
         match entry.and_then(|it| Entry::read(it).ok()) {
             Some(Entry::Data(Data::Changes { after, commit, records })) => {
+                self.end_snapshot(false, &mut take);
                 self.read_records(after, records);
+                self.last_commit = commit;
                 while let Some((_, change)) = self.pending.pop_front_if(|it| it.0 <= commit) {
                     self.committed += 1;
-                    take(&change);
+                    take(Salvaged::Change(&change));
                 }
             }
+            Some(Entry::Data(Data::SnapshotStart { since, to, .. })) => {
+                self.end_snapshot(false, &mut take);
+                self.snapshot = Some((since, to));
+            }
+            Some(Entry::Data(Data::SnapshotChunk(chunk))) => {
+                self.has_chunks = true;
+                take(Salvaged::Chunk(self.snapshot.map(|(since, _)| since), chunk));
+            }
             Some(Entry::Rollback(last)) => self.keep_up_to(last),
+            // The snapshot has every pending change that was committed. Its end may be in the gap.
+            None | Some(Entry::Data(Data::SnapshotEnd)) if self.has_chunks => {
+                let range = self.snapshot.filter(|_| entry.is_some());
+                self.committed +=
+                    range.map_or(0, |(since, to)| to.saturating_sub(since.max(self.last_commit)));
+                self.pending.clear();
+                self.end_snapshot(true, &mut take);
+            }
             // Their commit may be in the gap. No client was told that they had failed.
             None | Some(Entry::Delete | Entry::Data(Data::SnapshotEnd)) => {
-                self.pending.drain(..).for_each(|(_, change)| take(&change));
+                self.end_snapshot(false, &mut take);
+                self.pending.drain(..).for_each(|(_, change)| take(Salvaged::Change(&change)));
             }
             Some(_) => {}
+        }
+    }
+
+    fn end_snapshot(&mut self, counts: bool, take: &mut impl FnMut(Salvaged)) {
+        self.snapshot = None;
+        if std::mem::take(&mut self.has_chunks) {
+            take(Salvaged::SnapshotEnd { counts });
         }
     }
 
@@ -93,7 +134,8 @@ impl Salvage {
         self.committed
     }
 
-    /// The changes at the journal's end, which an election would have committed (rule W3).
+    /// The changes at the journal's end, which an election would have committed (rule W3). A snapshot
+    /// that has not ended does not count.
     pub fn finish(self) -> impl Iterator<Item = Vec<u8>> {
         self.pending.into_iter().map(|it| it.1)
     }
@@ -125,7 +167,12 @@ fn it_gives_all_that_may_have_been_acknowledged_and_nothing_that_was_aborted_or_
         changes(20, 21, &[prepare("c"), prepare("d")]),
     ];
     let (mut salvage, mut found) = (Salvage::default(), Vec::new());
-    journal.iter().for_each(|it| salvage.read(it.as_deref(), |change| found.push(change.to_vec())));
+    for entry in &journal {
+        salvage.read(entry.as_deref(), |it| match it {
+            Salvaged::Change(change) => found.push(change.to_vec()),
+            _ => panic!("there is no snapshot"),
+        });
+    }
     assert_eq!(salvage.committed(), 3);
     found.extend(salvage.finish());
     assert_eq!(found, [b"a", b"b", b"?", b"c", b"d"]);

@@ -225,7 +225,8 @@ impl Pair {
         let map = self.source.admin.status()?.map;
         let unknown =
             cursors.iter().zip(map.partitions()).filter_map(|(cursor, (_, partition))| {
-                Some((cursor.place.filter(|_| cursor.starts_anew)?, &partition.assignment))
+                let place = cursor.place.filter(|&it| cursor.starts_anew && it != Place::NOWHERE);
+                Some((place?, &partition.assignment))
             });
         let (forgotten, lost): (Vec<_>, Vec<_>) =
             unknown.partition(|&(place, assignment)| may_be_forgotten(place, assignment));

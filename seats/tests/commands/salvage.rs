@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use braidstream_log::run::Stack;
 use braidstream_node::Table as _;
+use braidstream_replication::{Salvaged, Snapshot, State};
 use braidstream_seats::table::{Table, decode_change};
 
 use crate::on_disk::{checkpoint, evict_all};
@@ -47,7 +48,7 @@ fn run<S: AsRef<str>>(session: &mut Session, lines: &[S]) -> Vec<Vec<u8>> {
 
 fn salvage(damaged: &mut Session, pending: &[Vec<u8>], later: &[Vec<u8>]) {
     let mut salvager = damaged.table.salvager(pending).unwrap();
-    later.iter().for_each(|change| salvager.take(change));
+    later.iter().for_each(|change| salvager.take(Salvaged::Change(change)));
     let anew = salvager.finish(damaged.seqno + pending.len() as u64);
     pending.iter().cloned().chain(anew).for_each(|change| damaged.commit(change));
 }
@@ -64,6 +65,10 @@ fn random_writes(count: usize, random: &mut fastrand::Rng) -> Vec<String> {
         Vec::from_iter(words).join(" ")
     };
     (0..count).map(write).collect()
+}
+
+fn all_keys() -> impl Iterator<Item = String> {
+    WRITES.iter().flat_map(|it| (0..KEYS_OF_A_KIND).map(|n| format!("{}{n}{{s}}", it.0)))
 }
 
 /// All that a client can see of a key. It checks that its length and its indexes fit its elements.
@@ -107,9 +112,7 @@ fn every_key_that_the_gap_did_not_write_is_right_and_the_others_are_sound() {
         for change in &gap {
             decode_change(change, |it| _ = hit.insert(it.key().unwrap().to_vec())).unwrap();
         }
-        let keys =
-            WRITES.iter().flat_map(|it| (0..KEYS_OF_A_KIND).map(|n| format!("{}{n}{{s}}", it.0)));
-        for key in keys {
+        for key in all_keys() {
             let (found, expected) = (look(&mut damaged, &key), look(&mut whole, &key));
             assert!(found == expected || hit.contains(key.as_bytes()), "seed {seed}: {key}");
             *(if found == expected { &mut right } else { &mut wrong }) += 1;
@@ -154,6 +157,34 @@ fn a_collection_that_the_gap_wrote_gets_the_later_writes() {
 fn a_key_that_was_written_again_and_again_is_logged_once() {
     let sales = Vec::from_iter((0..1_000).map(|buyer| format!("SET seat buyer{buyer}")));
     let mut salvager = session().table.salvager(&[]).unwrap();
-    run(&mut session(), &sales).iter().for_each(|change| salvager.take(change));
+    run(&mut session(), &sales).iter().for_each(|change| salvager.take(Salvaged::Change(change)));
     assert!(salvager.finish(1).concat().len() < 50);
+}
+
+#[test]
+fn what_the_copy_caught_up_on_by_a_snapshot_is_salvaged_if_that_ended() {
+    for seed in 0..100 {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let (mut whole, mut damaged, counts) = (session(), session(), seed % 4 > 0);
+        whole.table.keep_young_tombstones();
+        let before = run(&mut whole, &random_writes(200, random));
+        before.into_iter().for_each(|change| damaged.commit(change));
+        let (since, unchanged) = (whole.seqno, whole.table.fork());
+        run(&mut whole, &random_writes(200, random));
+        let (mut snapshot, mut has_more) = (State::snapshot(&whole.table, since), true);
+        let mut salvager = damaged.table.salvager(&[]).unwrap();
+        while has_more {
+            let mut chunk = Vec::new();
+            has_more = snapshot.next_chunk(&mut chunk);
+            salvager.take(Salvaged::Chunk(Some(since), &chunk));
+        }
+        salvager.take(Salvaged::SnapshotEnd { counts });
+        salvager.finish(since).into_iter().for_each(|change| damaged.commit(change));
+        if !counts {
+            whole.table = unchanged;
+        }
+        for key in all_keys() {
+            assert_eq!(look(&mut damaged, &key), look(&mut whole, &key), "seed {seed}: {key}");
+        }
+    }
 }

@@ -132,6 +132,7 @@ impl Source<'_> {
             let unread = self.unreadable_layers(partition, &slot, scanner)?;
             let (has_layers, has_gap) = (unread.is_empty(), rebuild.cause().is_some());
             if has_gap || !has_layers {
+                rebuild.finish_salvage();
                 let (Recorder { batches, salvaged, .. }, copy) =
                     (rebuild.copy, &mut rebuilt[index].copy);
                 self.salvage_layers((partition, unread), scanner, copy)?;

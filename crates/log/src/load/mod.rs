@@ -2,6 +2,7 @@
 
 mod carry;
 mod falling_back;
+mod past_a_gap;
 mod rebuild;
 mod receipts;
 mod segments;
@@ -187,7 +188,7 @@ pub fn load_with<R: Restore, D: Disk>(
     let mut damage = BTreeMap::<Cause, Vec<PartitionId>>::new();
     for (index, (mut rebuild, slot)) in rebuilt.into_iter().zip(&mut manifest.slots).enumerate() {
         rebuild.check_consistency(end);
-        if let Some(cause) = rebuild.cause() {
+        if let Some(cause) = rebuild.cause().or(rebuild.bridged.last().map(|it| it.0)) {
             damage.entry(cause).or_default().push(index as PartitionId);
         }
         last_entry.push(AtomicU64::new(rebuild.last_entry));

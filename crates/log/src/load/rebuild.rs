@@ -8,6 +8,7 @@ use braidstream_replication::journal::{Entry, Replay, Standing, put_entry};
 use braidstream_replication::wire::Data;
 use braidstream_replication::{Malformed, PartitionId};
 
+use super::past_a_gap::PastAGap;
 use super::{Cause, Open, Restore, Source};
 use crate::files::is_damage;
 use crate::frame::Scanner;
@@ -31,6 +32,9 @@ pub(super) struct Rebuild<R> {
     unread: Option<Cause>,
     /// How many of the slot's layers the copy has had, if the next one is damaged.
     pub sound_layers: Option<usize>,
+    past_a_gap: Option<Box<PastAGap>>,
+    /// The stretches from a gap to a whole snapshot, which the copy has skipped.
+    pub bridged: Vec<(Cause, Range<Position>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +58,8 @@ impl<R: Replay> Rebuild<R> {
             runs: Vec::new(),
             unread: None,
             sound_layers: None,
+            past_a_gap: None,
+            bridged: Vec::new(),
         }
     }
 
@@ -152,11 +158,16 @@ impl<R: Replay> Rebuild<R> {
         }
         self.reach(end - 1);
         if end > self.resume {
-            self.last_entry = end;
-            if self.copy.replay(entry).is_err() {
-                // The refused entry may be half applied, so no prefix can be trusted.
-                (self.copy, self.health) = (R::default(), Health::Reset(Cause::Refused));
-            }
+            self.replay(entry, end);
+        }
+    }
+
+    #[inline]
+    fn replay(&mut self, entry: &[u8], end: Position) {
+        self.last_entry = end;
+        if self.copy.replay(entry).is_err() {
+            // The refused entry may be half applied, so no prefix can be trusted.
+            (self.copy, self.health) = (R::default(), Health::Reset(Cause::Refused));
         }
     }
 
@@ -172,12 +183,29 @@ impl<R: Replay> Rebuild<R> {
         }
     }
 
-    /// It stops at a stretch that an earlier load has given up, since that must not come back.
     fn salvage(&mut self, entry: Option<&[u8]>, end: Position) {
-        let is_before_loss = self.lost_ahead.last().is_none_or(|lost| end <= lost.start);
-        if matches!(self.health, Health::Prefix(..)) && end > self.resume && is_before_loss {
-            self.copy.salvage(entry);
+        let (Health::Prefix(cause, from), true) = (self.health, end > self.resume) else { return };
+        let was_given_up = self.lost_ahead.iter().any(|lost| lost.start < end && end <= lost.end);
+        let past = self.past_a_gap.get_or_insert_default();
+        past.salvage(&mut self.copy, entry, was_given_up);
+        let usable = entry.filter(|_| !was_given_up && self.sound_layers.is_none());
+        if let Some((start, entries)) = past.find_whole_snapshot(&self.copy, usable, end) {
+            self.lost_ahead.retain(|lost| lost.start > start);
+            self.bridged.push((cause, from..start));
+            (self.health, self.resume, self.past_a_gap) = (Health::Intact, start, None);
+            self.copy.forget_salvage();
+            self.copy.mark_damaged();
+            for entry in entries {
+                if matches!(self.health, Health::Intact) {
+                    self.replay(&entry, end);
+                }
+            }
         }
+    }
+
+    /// Call it once the log has been read.
+    pub fn finish_salvage(&mut self) {
+        self.past_a_gap.take().into_iter().for_each(|mut it| it.finish(&mut self.copy));
     }
 
     /// Repeats what earlier loads did about damage that starts at or before a position.
@@ -198,6 +226,7 @@ impl<R: Replay> Rebuild<R> {
 
     /// Call it once the log has been read, which ends at `end`.
     pub fn check_consistency(&mut self, end: Position) {
+        self.finish_salvage();
         if matches!(self.health, Health::Intact) {
             self.reach(end);
         }
@@ -237,6 +266,10 @@ impl<R: Replay> Rebuild<R> {
             slot.runs = std::mem::take(&mut self.runs);
             // Only now, or every change that was replayed would count as applied without its block.
             slot.runs.iter().for_each(|run| run.report_lost_index());
+        }
+        for (_, bridged) in self.bridged {
+            slot.lost.retain(|lost| !bridged.contains(&lost.start));
+            slot.lost.insert(slot.lost.partition_point(|lost| lost.start < bridged.start), bridged);
         }
         let lost_from = match self.health {
             Health::Intact => return self.copy,

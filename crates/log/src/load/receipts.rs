@@ -46,6 +46,10 @@ impl<R: Restore> Replay for WithReceipts<R> {
         self.copy.salvage(entry);
     }
 
+    fn forget_salvage(&mut self) {
+        self.copy.forget_salvage();
+    }
+
     fn mark_damaged(&mut self) {
         self.copy.mark_damaged();
     }

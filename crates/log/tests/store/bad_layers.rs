@@ -38,6 +38,10 @@ impl Replay for Opened {
         self.salvaged.extend(entry.map(Vec::from));
     }
 
+    fn forget_salvage(&mut self) {
+        self.salvaged.clear();
+    }
+
     fn mark_damaged(&mut self) {
         self.is_damaged = true;
     }
@@ -427,4 +431,47 @@ fn a_run_whose_list_and_state_are_bad_keeps_its_keys_and_their_deadlines() {
     let run = opened_run(&disk).unwrap();
     let found = run.due_blocks().into_iter().map(|due| run.read(due.number).unwrap().len() as u64);
     assert_eq!((found.sum::<u64>(), run.read_state()), (HOLDS, Ok(None)));
+}
+
+#[test]
+fn a_copy_goes_on_from_a_whole_snapshot_that_follows_its_gap() {
+    let encode = |data| {
+        let mut bytes = Vec::new();
+        journal::Entry::Data(data).put(&mut bytes);
+        bytes
+    };
+    let start_of =
+        |since| encode(Data::SnapshotStart { since, to: 9, history: Default::default() });
+    let [chunk, end] = [Data::SnapshotChunk(b"keys"), Data::SnapshotEnd].map(encode);
+    let [early, gap, skipped, late] = [b"early", b"Q7xZ!", b"skips", b"later"].map(Vec::from);
+    for (since, has_ended) in [(0, true), (0, false), (1, true)] {
+        let disk = FakeDisk::new();
+        let mut entries = vec![early.clone(), gap.clone(), skipped.clone(), start_of(since)];
+        entries.extend([&chunk, if has_ended { &end } else { &chunk }, &late].map(Vec::clone));
+        let mut open = start(&disk);
+        for (token, entry) in (1..).zip(&entries) {
+            let mut batch = Vec::new();
+            put_entry(&mut batch, 0, entry);
+            open.store.append(batch, token);
+            open.log.write().and_then(|_| open.log.sync()).unwrap();
+        }
+        drop(open);
+        for (name, _) in disk.list().unwrap() {
+            disk.edit(name, |bytes| {
+                bytes
+                    .windows(4)
+                    .position(|it| it == b"Q7xZ")
+                    .into_iter()
+                    .for_each(|at| bytes[at] = 0)
+            });
+        }
+        let (replayed, salvaged) = match since == 0 && has_ended {
+            true => ([&entries[..1], &entries[3..]].concat(), &[][..]),
+            false => (entries[..1].to_vec(), &entries[2..]),
+        };
+        for _ in 0..2 {
+            let copy = start(&disk).copies.remove(0);
+            assert!(copy.is_damaged && copy.entries == replayed && copy.salvaged == salvaged);
+        }
+    }
 }

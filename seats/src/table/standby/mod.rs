@@ -9,7 +9,7 @@ mod parcel;
 
 use braidstream_node::{Call, Refusal};
 use braidstream_replication::codec::{Reader, put_bytes};
-use braidstream_replication::{Branch, Malformed, Seqno};
+use braidstream_replication::{Branch, HistoryId, Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
 pub use self::entries::{Conversion, Entries};
@@ -32,6 +32,12 @@ const PARCEL_IS_LOST: &str = "ERR `mend` has given up part of a snapshot that th
 pub struct Place {
     pub seqno: Seqno,
     pub branch: Branch,
+}
+
+impl Place {
+    /// It is in no log, and ahead of none.
+    pub const NOWHERE: Self =
+        Self { seqno: 0, branch: Branch { id: HistoryId { epoch: 0, tag: 0 }, first: 0 } };
 }
 
 /// A note replaces it whole. A copy that has lost it takes the map's turn, and is copied again.
@@ -111,6 +117,10 @@ pub(crate) fn put_program<'a>(mut words: impl Iterator<Item = &'a [u8]>, out: &m
 }
 
 impl Record {
+    pub(super) fn of_turn(turn: u64) -> Self {
+        Self { turn, ..Self::default() }
+    }
+
     /// Whether it has logged this turn, and applied all that it was given.
     pub fn is_ready(&self, turn: u64) -> bool {
         self.turn >= turn && !self.is_torn()
@@ -128,7 +138,7 @@ impl Record {
     }
 
     /// Whether its keys are between two places.
-    fn is_torn(&self) -> bool {
+    pub(super) fn is_torn(&self) -> bool {
         self.parcel.is_some_and(|it| it.is_sealed)
     }
 }
@@ -189,9 +199,12 @@ impl Table {
         self.log_turn(Record { turn, since: txn.base.newest(), place, parcel: None }, txn)
     }
 
-    /// Logs a turn that began in a damaged part of the log. With no place, it is copied whole.
-    pub(super) fn begin_lost_turn(&self, turn: u64, since: Seqno, txn: &mut Txn) {
-        self.log_turn(Record { turn, since, place: None, parcel: None }, txn);
+    /// Logs what is left of a record after damage to the log (rule D8). Its keys lack some of what its
+    /// place says, so a standby is copied again, though it can be promoted meanwhile.
+    pub(super) fn log_salvaged(&self, record: Record, since: Seqno, txn: &mut Txn) {
+        let place = record.place.filter(|_| record.turn % 2 == 1 && !record.is_torn());
+        let (turn, place) = (record.turn, place.map(|_| Place::NOWHERE));
+        self.log_turn(Record { turn, since, place, parcel: None }, txn);
     }
 
     fn log_turn(&self, record: Record, txn: &mut Txn) -> Record {

@@ -1,7 +1,7 @@
 //! What is too large for one change is first stored whole, as a *parcel* in a hidden key, and then
 //! applied from there. So a partition can always reach a state that its source had, with no follower.
 
-use braidstream_replication::{Branch, HistoryId, Malformed, Seqno};
+use braidstream_replication::{Malformed, Seqno};
 use serde::{Deserialize, Serialize};
 
 use super::entries::{Entry, bury};
@@ -32,9 +32,8 @@ pub struct Parcel {
 impl Parcel {
     /// Stands for one of which nothing is known. No other is sealed with no parts.
     pub fn lost() -> Self {
-        let branch = Branch { id: HistoryId { epoch: 0, tag: 0 }, first: 0 };
         let (id, known, parts, next, cursor) = Default::default();
-        Self { id, to: Place { seqno: 0, branch }, known, parts, is_sealed: true, next, cursor }
+        Self { id, to: Place::NOWHERE, known, parts, is_sealed: true, next, cursor }
     }
 }
 
