@@ -265,6 +265,8 @@ fn a_standby_and_tail_go_on_however_many_restarts_of_one_node_they_have_missed()
         rig.cluster.admin().branches(&[(partition, 10)]).is_ok_and(|found| found == [None])
     };
     (0..10).for_each(|_| drop(source.say("INCR {a}later")));
+    // Otherwise its actives would return to it half a minute after its last start.
+    source.run("drain 2");
     while !has_forgotten(&source) {
         let before = source.status().map.assignment(partition).unwrap().epoch;
         source.cluster.kill(2).unwrap();
@@ -274,6 +276,7 @@ fn a_standby_and_tail_go_on_however_many_restarts_of_one_node_they_have_missed()
             now.epoch > before && now.active.is_some() && now.excluded.is_empty()
         });
     }
+    source.disconnect();
     source.settle();
     source.say("SET {a}sold eve");
     let _follower = follow(&source, &standby);

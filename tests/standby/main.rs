@@ -4,6 +4,7 @@
 //! cargo test --release --test standby -- --ignored --nocapture    # 100 switchovers; SEED picks others
 //! ```
 
+mod bad_logs;
 mod contents;
 mod copying;
 mod following;

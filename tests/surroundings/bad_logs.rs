@@ -272,6 +272,60 @@ fn a_second_gap_before_the_first_costs_only_its_own_writes() {
 }
 
 #[test]
+fn a_gap_costs_none_of_what_the_copy_caught_up_on_by_a_snapshot() {
+    let mut rig = running(3);
+    let file = segment(&rig);
+    ["SET {s}gap Q7xZ", "SET {s}freed bo", "SET {s}pad 1"].iter().for_each(|it| drop(rig.say(it)));
+    rig.verify();
+    rig.cluster.kill(NODE).unwrap();
+    rig.disconnect();
+    rig.ask_until_served(&["DEL", "{s}freed"]);
+    fill(&rig);
+    // Each sale is known to be committed, so a restart leaves none of their records in memory.
+    for partition in 0..16 {
+        (0..2).for_each(|_| drop(rig.ask_until_served(&["INCR", &rig.key(partition, "pad")])));
+    }
+    rig.cluster.kill_all().unwrap();
+    rig.clear_log(NODE);
+    start_and_wait(&mut rig);
+    rig.wait_for_log(NODE, "caught up by snapshot");
+    rig.verify();
+
+    rig.cluster.kill_all().unwrap();
+    spoil_frame_in(&mut rig, file, "Q7xZ");
+    for node in [1, 2] {
+        let entries = fs::read_dir(rig.cluster.data_dir(node)).unwrap().map(Result::unwrap);
+        let logs = entries.filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
+        logs.for_each(|it| fs::remove_file(it.path()).unwrap());
+    }
+    rig.cluster.start_stopped().unwrap();
+    accept_loss(&rig);
+    rig.disconnect();
+    assert_filled(&rig);
+    assert_eq!(show(&rig.ask_until_served(&["EXISTS", "{s}freed"])), "0");
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_forced_election_keeps_what_either_copy_can_read() {
+    let mut rig = running(3);
+    ["SET {s}gap Q7xZ", "SET {s}pad 1"].iter().for_each(|it| drop(rig.say(it)));
+    rig.verify();
+    rig.cluster.kill(2).unwrap();
+    rig.disconnect();
+    (0..3).for_each(|_| drop(rig.ask_until_served(&["SET", "{s}later", "bo"])));
+    rig.cluster.kill(1).unwrap();
+    spoil_frame_with(&mut rig, "Q7xZ");
+    fs::remove_dir_all(rig.cluster.data_dir(1)).unwrap();
+    rig.cluster.start_stopped().unwrap();
+    accept_loss(&rig);
+    rig.disconnect();
+    let found = show(&rig.ask_until_served(&["MGET", "{s}gap", "{s}later"]));
+    assert!(found.starts_with("Q7xZ") || found.ends_with("bo"), "neither copy has won: {found}");
+    assert_eq!(found, "Q7xZ bo", "known bug: the election takes only one copy's writes");
+}
+
+#[test]
 fn a_copy_that_its_peers_repair_writes_nothing_of_what_followed_its_gap() {
     let mut rig = running(3);
     ["SET {s}gap Q7xZ", "SET {s}seat ada"].iter().for_each(|it| drop(rig.say(it)));

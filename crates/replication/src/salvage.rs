@@ -55,6 +55,7 @@ pub enum Salvaged<'a> {
     /// Of a snapshot that has what changed after this seqno, unless its start was lost too.
     Chunk(Option<Seqno>, &'a [u8]),
     /// The chunks since the last of these count, or else their snapshot was given up.
+    #[allow(missing_docs, reason = "the line above says it")]
     SnapshotEnd { counts: bool },
 }
 
