@@ -45,6 +45,7 @@ mod read_ahead;
 mod rounds;
 pub mod run;
 mod scrubber;
+mod small_changes;
 mod space;
 mod store;
 mod sync_mark;

@@ -165,8 +165,11 @@ impl Writer {
         }
         for batch in &self.unsynced {
             self.written += batch.bytes.len() as u64;
-            for (partition, _) in entries(&batch.bytes).flatten() {
+            for (partition, entry) in entries(&batch.bytes).flatten() {
                 shared.last_entry[usize::from(partition)].store(self.written, Relaxed);
+                // Only this thread writes it.
+                let logged = &shared.logged_bytes[usize::from(partition)];
+                logged.store(logged.load(Relaxed) + entry.len() as u64, Relaxed);
             }
         }
         Ok(())

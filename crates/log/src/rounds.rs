@@ -19,7 +19,8 @@ use crate::manifest::{Mark, Slot};
 use crate::merges::Replacement;
 use crate::plan::plan_round;
 use crate::run::{Footer, Run};
-use crate::space::Space;
+use crate::small_changes::left_for_later;
+use crate::space::{Space, Supply};
 use crate::store::{Request, Shared, Supplied};
 use crate::upkeep::QUIET_STEPS;
 use crate::{Debt, Disk, FileName, Options, Wanted};
@@ -82,7 +83,7 @@ pub(crate) struct Rounds {
     pub catalog: Catalog,
     /// A round is due however short the log is.
     pub is_owed: bool,
-    /// How far the log was synced when the last round began.
+    /// How far the log was synced when the last whole round began.
     began_at: Option<u64>,
     /// How many steps have found no round due, or only busy copies left.
     idle_steps: u32,
@@ -104,14 +105,25 @@ pub(crate) struct Rounds {
     owe_whole: BTreeSet<PartitionId>,
     /// How many images this round has yet to write, or `None` between rounds.
     outstanding: Option<usize>,
-    /// All its partitions. The others have no entries in the log before its cut.
+    /// All its partitions, with any that it leaves for later. The others have no entries in the log
+    /// before its cut.
     planned: Vec<PartitionId>,
+    /// It [leaves some for later](crate::small_changes), so the log before its cut is still needed.
+    is_partial: bool,
+    /// For each partition, its [`Shared::logged_bytes`] at its last image.
+    imaged_bytes: Vec<u64>,
     writer: ImageWriter,
     /// How much the next write waits for.
     write_bytes: usize,
     /// The layer being written, and what from.
     current: Option<(Layer, Origin)>,
     unpublished: Vec<(PartitionId, Slot)>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Due {
+    ForMemoryAlone,
+    Whole,
 }
 
 enum Origin {
@@ -141,6 +153,8 @@ impl Rounds {
             owe_whole: BTreeSet::new(),
             outstanding: None,
             planned: Vec::new(),
+            is_partial: false,
+            imaged_bytes: vec![0; options.partitions],
             writer: ImageWriter::new(files),
             write_bytes: options.transfer_bytes,
             current: None,
@@ -341,7 +355,7 @@ impl Rounds {
         self.segment_limit = (bytes * percent / 100).div_ceil(self.options.segment_bytes).max(1);
     }
 
-    fn is_due(&mut self, shared: &Shared, head: Mark, space: Space) -> bool {
+    fn due(&mut self, shared: &Shared, head: Mark, space: Space) -> Option<Due> {
         let start = self.catalog.manifest.log_start;
         // A log that compresses well is short, and yet long to replay.
         let uncompressed = (head.position - start.position) / self.options.segment_bytes;
@@ -382,7 +396,7 @@ impl Rounds {
             && self.idle_steps > QUIET_STEPS
             && ((self.unchanged.1 > QUIET_STEPS && unwritten > least)
                 || shrinkage > least.max(self.peak_data_bytes / 2));
-        replaces_damage
+        let is_whole = replaces_damage
             || replaces_run
             || has_leftovers
             || ends_guesses
@@ -390,36 +404,76 @@ impl Rounds {
             || outweighs_room
             || has_arrivals
             || has_shrunk
-            || makes_room
-            || self.is_owed
+            || self.is_owed;
+        // A start does not know what each partition had logged before it.
+        let may_leave_some = self.began_at.is_some()
+            && shared.supply() == Supply::Plentiful
+            && !shared.files.has_unwritten_guesses.load(Relaxed);
+        match makes_room && !is_whole && may_leave_some {
+            true => Some(Due::ForMemoryAlone),
+            false => (makes_room || is_whole).then_some(Due::Whole),
+        }
+    }
+
+    /// Takes the partitions that have little to write out of a round.
+    fn leave_some_for_later(
+        &self,
+        shared: &Shared,
+        wanted: &mut Vec<Wanted>,
+        arrived: &BTreeSet<usize>,
+    ) {
+        let logged = |it: &Wanted| {
+            let index = usize::from(it.partition);
+            shared.logged_bytes[index].load(Relaxed) - self.imaged_bytes[index]
+        };
+        let may_wait = wanted.iter().filter(|it| {
+            let slot = &self.catalog.manifest.slots[usize::from(it.partition)];
+            let has_only_runs = !slot.runs.is_empty() && slot.replayed().is_empty();
+            has_only_runs
+                && !slot.is_damaged()
+                && !self.owe_whole.contains(&it.partition)
+                && !arrived.contains(&usize::from(it.partition))
+        });
+        let left = BTreeSet::from_iter(left_for_later(
+            may_wait.map(|it| (logged(it), it.partition)).collect(),
+            wanted.iter().map(logged).sum(),
+            shared.unwritten_bytes.load(Relaxed),
+            shared.memory_limit.load(Relaxed),
+        ));
+        wanted.retain(|it| !left.contains(&it.partition));
     }
 
     /// Starts a round, or resumes the one that a restart interrupted.
     fn start_if_due(&mut self, shared: &Shared, space: Space) -> bool {
         let (head, resumed) = (shared.state.lock().head, self.catalog.manifest.round_cut);
         let synced = shared.state.lock().synced;
-        let Some(cut) = resumed.or(self.is_due(shared, head, space).then_some(head)) else {
-            return false;
-        };
+        let due = self.due(shared, head, space);
+        let Some(cut) = resumed.or(due.is_some().then_some(head)) else { return false };
         // A resumed round does not repeat the images that it has published.
         let horizon = resumed.map_or(u64::MAX, |cut| cut.position);
         let arrived = BTreeSet::from_iter(
             shared.state.lock().arrived.iter().map(|it| usize::from(it.partition)),
         );
-        let wanted =
+        let mut wanted =
             plan_round(&self.catalog.manifest, &self.catalog.files, &self.options, |index| {
                 arrived.contains(&index)
                     || self.catalog.manifest.slots[index].position
                         < horizon.min(shared.last_entry[index].load(Relaxed))
             });
-        (self.catalog.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
         self.planned = wanted.iter().map(|it| it.partition).collect();
-        self.earlier_peak_bytes = self.peak_data_bytes.max(self.catalog.manifest.whole_bytes());
-        (self.peak_data_bytes, self.stalled_at) = (shared.data_bytes.load(Relaxed), None);
+        if due == Some(Due::ForMemoryAlone) && resumed.is_none() {
+            self.leave_some_for_later(shared, &mut wanted, &arrived);
+        }
+        self.is_partial = wanted.len() < self.planned.len();
+        (self.catalog.manifest.round_cut, self.outstanding) = (Some(cut), Some(wanted.len()));
+        (self.stalled_at, self.idle_steps) = (None, 0);
+        if !self.is_partial {
+            self.earlier_peak_bytes = self.peak_data_bytes.max(self.catalog.manifest.whole_bytes());
+            self.peak_data_bytes = shared.data_bytes.load(Relaxed);
+            (self.began_at, self.is_owed) = (resumed.is_none().then_some(synced), false);
+            shared.files.has_unwritten_guesses.fetch_and(resumed.is_some(), Relaxed);
+        }
         let mut state = shared.state.lock();
-        (self.began_at, self.idle_steps) = (resumed.is_none().then_some(synced), 0);
-        self.is_owed = false;
-        shared.files.has_unwritten_guesses.fetch_and(resumed.is_some(), Relaxed);
         let request = |Wanted { partition, is_whole: merges }| {
             let is_unread = self.catalog.manifest.slots[usize::from(partition)].is_unread;
             let is_whole = merges || is_unread || self.owe_whole.contains(&partition);
@@ -472,6 +526,7 @@ impl Rounds {
                     false => below.whole_bytes,
                 };
                 self.finish(
+                    shared,
                     request,
                     Slot { position, lost, whole_bytes, ..below }.with(layer, None),
                 );
@@ -530,11 +585,13 @@ impl Rounds {
             return Ok(());
         }
         self.owe_whole.remove(&request.wanted.partition);
-        self.finish(request, slot);
+        self.finish(shared, request, slot);
         Ok(())
     }
 
-    fn finish(&mut self, request: Request, slot: Slot) {
+    fn finish(&mut self, shared: &Shared, request: Request, slot: Slot) {
+        let index = usize::from(request.wanted.partition);
+        self.imaged_bytes[index] = shared.logged_bytes[index].load(Relaxed);
         self.unpublished.push((request.wanted.partition, slot));
         self.outstanding = self.outstanding.map(|count| count - 1);
     }
@@ -574,8 +631,9 @@ impl Rounds {
         for (partition, slot) in self.unpublished.drain(..) {
             self.catalog.manifest.slots[usize::from(partition)] = slot;
         }
+        let first_needed = self.first_needed_segment(shared);
         let cut = self.catalog.manifest.round_cut.take_if(|_| self.outstanding == Some(0));
-        let start = cut.or_else(|| self.first_needed_segment(shared));
+        let start = cut.filter(|_| !self.is_partial).or(first_needed);
         start.inspect(|&start| self.catalog.manifest.start_log_at(start));
         self.catalog.publish(&changed)?;
         if let Some(start) = start {
@@ -619,7 +677,9 @@ impl Rounds {
         self.is_owed |= self.catalog.files.values().sum::<u64>() > tolerated
             && self.catalog.manifest.slots.iter().all(|slot| slot.runs.is_empty());
         let mut state = shared.state.lock();
-        state.peak_data_bytes = self.earlier_peak_bytes.max(whole_bytes);
+        if !self.is_partial {
+            state.peak_data_bytes = self.earlier_peak_bytes.max(whole_bytes);
+        }
         state.stats.checkpoints_done += 1;
         state.stats.checkpoint_running = false;
     }

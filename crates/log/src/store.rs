@@ -250,6 +250,8 @@ pub(crate) struct Shared {
     pub incoming_bytes: Arc<AtomicU64>,
     /// For each partition, where the last written batch with an entry for it ends.
     pub last_entry: Vec<AtomicU64>,
+    /// For each, the size of all its entries that were written since the store was loaded.
+    pub logged_bytes: Vec<AtomicU64>,
     pub data_bytes: AtomicU64,
     pub unwritten_bytes: AtomicU64,
     pub memory_limit: AtomicU64,
@@ -271,6 +273,7 @@ impl Shared {
             intake_has_work: Condvar::new(),
             merger_has_work: Condvar::new(),
             queued_bytes: 0.into(),
+            logged_bytes: last_entry.iter().map(|_| 0.into()).collect(),
             last_entry,
             data_bytes: 0.into(),
             unwritten_bytes: 0.into(),
