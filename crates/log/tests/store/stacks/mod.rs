@@ -2,6 +2,8 @@
 
 mod model;
 
+use std::collections::BTreeSet;
+
 use braidstream_log::run::{Census, IsValid};
 use braidstream_log::{Disk, FakeDisk, FileName, Options, Stats};
 use rand::RngExt;
@@ -371,7 +373,43 @@ fn a_run_that_is_not_whole_and_in_order_gets_no_receipt_and_leaves_no_file() {
     assert!(send(&all, |_| true, 300).0);
 }
 
-/// Each round writes a run for each partition that has changed, however little.
+#[test]
+fn rounds_that_leave_partitions_for_later_keep_their_log_through_power_losses() {
+    for seed in 0..30 {
+        let options = Options { log_floor_bytes: 16 << 10, ..Options::tiny(PARTITIONS, seed) };
+        let mut model = Model::with(options);
+        model.changes_that_fit = Some(12);
+        for _ in 0..6 {
+            model.open.store.set_memory_limit(4 << 10);
+            model.disk.fail_after(Some(model.random.random_range(0..1_500)));
+            assert!(model.run(20_000).is_err());
+            model.lose_power_with(options);
+        }
+    }
+}
+
+#[test]
+fn rounds_for_memory_write_quiet_partitions_less_often() {
+    // A round leaves nothing out while little of the limit is unwritten.
+    let [whole, partial] = [1 << 30, 64 << 10].map(|memory_limit| {
+        let tiny = Options::tiny(PARTITIONS, 1);
+        let mut model = Model::with(Options { log_floor_bytes: 1 << 20, ..tiny });
+        model.open.store.set_memory_limit(memory_limit);
+        model.changes_that_fit = Some(100);
+        let mut seqnos = BTreeSet::new();
+        for key in 0..4_000 {
+            let partition = if key % 4 == 0 { key / 4 % 8 } else { 0 };
+            model.append(partition.into(), Change { key, row: None, deletes: false });
+            model.settle();
+            seqnos.extend(model.open.copies[1].stack.runs().first().map(|it| it.footer().seqno));
+        }
+        model.check();
+        seqnos.len()
+    });
+    assert!(whole >= 39 && partial <= whole / 3 * 2, "{partial} runs, against {whole}");
+}
+
+/// Rounds leave small changes for later only while their memory is not needed.
 #[test]
 #[should_panic(expected = "known bug:")]
 fn the_same_keys_in_many_partitions_take_neither_much_more_memory_nor_upkeep() {

@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 /// Most tests use only the first three.
 pub const PARTITIONS: usize = 32;
 const HEAD: u8 = 3;
+const CHANGE_BYTES: u64 = 50;
 
 type Name = ([u8; 2], Option<[u8; 2]>);
 /// The kind and seqno of each live key and row. A value follows from its seqno.
@@ -177,6 +178,8 @@ pub struct Model {
     pub busy: Option<u16>,
     /// It has no copy, unless it is busy.
     pub dropped: Option<u16>,
+    /// With this, the store is told what is unwritten, and that memory is short from so many changes on.
+    pub changes_that_fit: Option<usize>,
     /// The state after the last synced batch, and after each later one.
     states: VecDeque<[Contents; PARTITIONS]>,
     token: u64,
@@ -206,6 +209,7 @@ impl Model {
             open,
             busy: None,
             dropped: None,
+            changes_that_fit: None,
             states,
             token: 0,
         }
@@ -279,6 +283,11 @@ impl Model {
                 table.stack = stack;
             }
         }
+        if let Some(most) = self.changes_that_fit {
+            let changes = self.open.copies.iter().map(|it| it.unwritten.len()).sum::<usize>();
+            self.open.store.set_unwritten_bytes(changes as u64 * CHANGE_BYTES);
+            self.open.store.set_memory_short(changes >= most);
+        }
         let Some(partition) = self.open.store.wanted_image().map(|it| it.partition) else {
             return false;
         };
@@ -350,8 +359,12 @@ impl Model {
     }
 
     pub fn lose_power(&mut self) {
+        self.lose_power_with(Options::tiny(PARTITIONS, 0));
+    }
+
+    pub fn lose_power_with(&mut self, options: Options) {
         self.disk.power_loss(self.random.random());
-        self.open = load_tiny(&self.disk, self.random.random());
+        self.open = load_sized(&self.disk, Options { seed: self.random.random(), ..options });
         (self.intake, self.arriving) = (self.open.checkpointer.intake(), None);
         assert_eq!(self.open.damage, []);
         self.check();
