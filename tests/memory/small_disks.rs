@@ -273,3 +273,19 @@ fn deleting_old_data_frees_its_files_when_the_unwritten_changes_do_not_fit() {
         std::thread::sleep(Duration::from_millis(200));
     }
 }
+
+/// To a node, a full log is a disk that has hung.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_lone_node_serves_reads_beside_a_write_that_it_cannot_log() {
+    let rig = Setup::nodes(1).partitions(2).shim().start();
+    let [beside, apart, written] =
+        [(0, "sold"), (1, "sold"), (0, "held")].map(|(partition, name)| rig.key(partition, name));
+    [&beside, &apart].iter().for_each(|key| assert_eq!(rig.say(&format!("set {key} ann")), "OK"));
+    rig.turn(0, Knob::Stalled, 1).unwrap();
+    let mut wire = rig.wire(0);
+    assert!(wire.call(&format!("set {written} bob")).starts_with('-'));
+    assert_eq!(wire.call(&format!("get {apart}")), "ann");
+    let reply = wire.call(&format!("get {beside}"));
+    assert!(reply == "ann", "known bug: {reply}");
+}

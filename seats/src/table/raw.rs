@@ -97,9 +97,11 @@ impl SharedBytes {
             }
             std::slice::from_raw_parts_mut(start.add(bytes_offset(len)).as_ptr().cast(), len)
         });
+        // A panic drops it, which reads only the header. A lost block would keep its whole slab.
+        let shared = Self(header);
         write(&mut unwritten);
         assert!(unwritten.0.is_empty(), "every byte is written");
-        Self(header)
+        shared
     }
 
     /// Whether dropping it for a copy would help to empty a slab, or a page of the allocator.
@@ -137,13 +139,19 @@ impl SharedBytes {
     }
 
     #[inline]
+    fn len(&self) -> usize {
+        match self.header().short_len {
+            // SAFETY: `new` wrote it there, and `self` keeps it alive.
+            LONG => unsafe { self.0.add(1).cast::<u32>().read_unaligned() as usize },
+            short => usize::from(short),
+        }
+    }
+
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
+        let len = self.len();
         // SAFETY: this reads what `new` wrote, while `self` keeps it alive.
         unsafe {
-            let len = match self.header().short_len {
-                LONG => self.0.add(1).cast::<u32>().read_unaligned() as usize,
-                short => usize::from(short),
-            };
             std::slice::from_raw_parts(self.0.cast::<u8>().add(bytes_offset(len)).as_ptr(), len)
         }
     }
@@ -170,7 +178,7 @@ impl Drop for SharedBytes {
             unsafe {
                 match self.block() {
                     Some(block) => block.free(),
-                    None => dealloc(self.0.cast().as_ptr(), layout(self.bytes().len())),
+                    None => dealloc(self.0.cast().as_ptr(), layout(self.len())),
                 }
             }
         }
@@ -322,6 +330,22 @@ impl<T> Deref for SharedSlice<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(not(address_sanitizer))]
+    fn a_panic_while_an_item_is_written_frees_its_block() {
+        const TRIES: usize = 50_000;
+        let mut addresses = std::collections::BTreeSet::new();
+        let mut fail = |out: &mut Unwritten| {
+            addresses.insert(out.0.as_ptr().addr());
+            std::panic::resume_unwind(Box::new(()))
+        };
+        for _ in 0..TRIES {
+            let attempt = std::panic::AssertUnwindSafe(|| SharedBytes::new(430, &mut fail));
+            assert!(std::panic::catch_unwind(attempt).is_err());
+        }
+        assert!(addresses.len() < TRIES, "no block was used again");
+    }
 
     #[test]
     fn a_slice_is_writable_only_while_nobody_shares_it() {

@@ -5,7 +5,7 @@ mod model;
 use std::collections::BTreeSet;
 
 use braidstream_log::run::{Census, IsValid};
-use braidstream_log::{Disk, FakeDisk, FileName, Options, Stats};
+use braidstream_log::{Disk, Error, FakeDisk, FileName, Options, Stats};
 use rand::RngExt;
 
 use self::model::{Change, Model, PARTITIONS, load_sized, load_tiny, read};
@@ -437,4 +437,17 @@ fn the_same_keys_in_many_partitions_take_neither_much_more_memory_nor_upkeep() {
         index_bytes <= limit / 2 && written <= 2 * few_written,
         "known bug: {index_bytes} bytes of indexes in {limit}, and {written} written for {few_written}"
     );
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_disk_that_another_program_fills_between_two_measurements_stops_nothing() {
+    let mut model = Model::new(1);
+    model.change(0, false);
+    model.disk.set_capacity(Some(0));
+    for key in 1..100 {
+        model.append(0, Change { key, row: None, deletes: false });
+        let outcome = model.open.log.write().and_then(|_| model.open.log.sync());
+        assert!(!matches!(outcome, Err(Error::DiskFull(_))), "known bug: the node stops");
+    }
 }
