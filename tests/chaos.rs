@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use braidstream_local::Turn;
-use braidstream_rig::{Setup, command, outcome};
+use braidstream_rig::{Setup, command, outcome, until};
 
 /// Returns what it printed.
 fn pass(faults: usize, kinds: &str) -> String {
@@ -20,6 +20,7 @@ fn pass_with(faults: usize, kinds: &str, flags: &str) -> String {
     let text = outcome(chaos).unwrap_or_else(|text| panic!("{text}"));
     assert!(text.contains("64 partitions with equal copies"), "{text}");
     assert!(text.contains("passed: no violation"), "{text}");
+    assert!(text.contains("nodes took up to") && !text.contains("\n0 nodes took"), "{text}");
     text
 }
 
@@ -63,6 +64,21 @@ fn through_a_gateway_no_write_applies_twice_or_out_of_order() {
     let kinds = "kill,pause-leader,cut-one-way,power-loss-all,empty-disk";
     let text = pass_with(6, kinds, "--cuts hold --gateway");
     assert!(text.contains("through the gateways") && !text.contains(" 0 stops"), "{text}");
+}
+
+#[test]
+fn after_a_hundred_gateways_the_nodes_are_within_their_bound_and_return_to_their_idle_size() {
+    let text = pass_with(2, "kill", "--cuts hold --memory-limit 64MiB --gateway-starts 100");
+    assert!(text.contains("through 100 gateways") && text.contains("idle size"), "{text}");
+}
+
+#[test]
+fn a_node_that_holds_more_than_an_idle_one_is_noticed() {
+    let rig = Setup::nodes(1).partitions(16).turn(Turn::shared()).start();
+    let is_idle = || braidstream_chaos::await_idle_size(&rig.cluster.admin(), Duration::ZERO);
+    is_idle().unwrap();
+    rig.call(&["SET", "poster", &"p".repeat(2 << 20)]);
+    until("it is noticed", || is_idle().is_err_and(|it| it.to_string().contains("node 0 holds")));
 }
 
 #[test]

@@ -6,16 +6,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anstream::{eprintln, print, println};
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use braidstream_cluster::COPIES;
 use braidstream_config::ByteSize;
 use braidstream_local::{Plan, Scratch};
 use braidstream_runtime::admin::Admin;
 use clap::{ValueEnum, value_parser};
 
-use crate::gateways::{Gateways, use_gateways};
+use crate::gateways::{Gateways, THREADS, Tally, churn, use_gateways};
 use crate::history::Writer;
 use crate::lab::Lab;
+use crate::memory::{TIME_TO_IDLE, await_idle_size, documented_bounds, watch_peaks};
 use crate::nemesis::{Cuts, Kind, Nemesis};
 use crate::record::{DeathLog, Load};
 
@@ -60,6 +61,11 @@ struct LabArgs {
     /// stop and pause those. In trials they keep running, and their clients may see no error
     #[arg(long)]
     gateway: bool,
+
+    /// Also start and kill so many gateways in turn, which write to every partition and get large
+    /// replies. At the end delete every key, and check that the nodes return to their idle size
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    gateway_starts: usize,
 
     #[command(flatten)]
     scratch: Scratch,
@@ -207,6 +213,37 @@ fn behind_gateways(
     Ok(())
 }
 
+/// It lasts until both have ended.
+fn beside_churn(
+    args: &LabArgs,
+    start_gateways: impl FnOnce(&'static str) -> Result<Gateways>,
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let (starts @ 1.., partitions) = (args.gateway_starts, args.partitions as usize) else {
+        return meanwhile();
+    };
+    let gateways = start_gateways("churn")?;
+    std::thread::scope(|scope| {
+        let churner = scope.spawn(move || churn(gateways, starts, partitions));
+        meanwhile()?;
+        let Tally { replies, refused, ambiguous, .. } =
+            churner.join().expect("it does not panic")?;
+        let text = format!(
+            "through {starts} gateways in turn: {replies} replies, {refused} refused, {ambiguous} ambiguous"
+        );
+        eprintln!("{text}");
+        ensure!(replies > 2 * (refused + ambiguous), text);
+        Ok(())
+    })
+}
+
+fn empty_and_await_idle_size(admin: &Admin) -> Result<()> {
+    braidstream_seats::bulk::flush(admin)?;
+    let took = await_idle_size(admin, TIME_TO_IDLE)?;
+    eprintln!("the nodes had their idle size {} s after a flush", took.as_secs());
+    Ok(())
+}
+
 fn in_lab(
     args: &LabArgs,
     (default_copies, faults): (usize, Faults),
@@ -231,20 +268,34 @@ fn in_lab(
         args.nodes,
         folder.path().display()
     );
-    let seed = load.seed;
-    crate::record::record(&nemesis.lab.cluster.admin(), load, history, None, || {
-        let outcome = match args.gateway {
-            true => {
-                Gateways::start(nemesis.lab.binary(), folder.path(), nemesis.lab.cluster.admin())
-                    .and_then(|it| behind_gateways(it, (faults, seed), || script(&mut nemesis)))
-            }
+    let (seed, admin) = (load.seed, nemesis.lab.cluster.admin());
+    let binary = nemesis.lab.binary().to_owned();
+    let memory_limit = nemesis.lab.cluster.config(0).memory_limit.context("a lab sets it")?;
+    let start_gateways = |name| {
+        let folder = folder.path().join(name);
+        std::fs::create_dir(&folder)?;
+        Gateways::start(&binary, &folder, admin.clone())
+    };
+    let break_things = || {
+        let outcome = beside_churn(args, start_gateways, || match args.gateway {
+            true => start_gateways("gateways")
+                .and_then(|it| behind_gateways(it, (faults, seed), || script(&mut nemesis))),
             false => script(&mut nemesis),
-        };
+        });
         nemesis.read_logs().and(outcome)
-    })?;
+    };
+    let (peaks, recorded) = watch_peaks(&documented_bounds(memory_limit.as_u64(), THREADS), || {
+        crate::record::record(&admin, load, history, None, break_things)
+    });
+    recorded?;
+    let memory = peaks.map(|text| eprintln!("{text}")).and_then(|()| match args.gateway_starts {
+        _ if interrupted.load(Ordering::Relaxed) => Ok(()),
+        0 => Ok(()),
+        _ => empty_and_await_idle_size(&admin),
+    });
     drop(nemesis);
     ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-    let verdict = check_file(&path);
+    let verdict = memory.and(check_file(&path));
     folder.disable_cleanup(args.keep || verdict.is_err());
     verdict
 }

@@ -1,6 +1,7 @@
 //! Plain clients behind gateways. Each kind knows what its replies may be, and fails at any other.
 
 mod caches;
+mod churn;
 mod counters;
 mod jobs;
 mod line;
@@ -13,9 +14,10 @@ use std::thread::ScopedJoinHandle;
 
 use anyhow::Result;
 
+pub(crate) use churn::churn;
 use line::Front;
 pub use line::Tally;
-pub(crate) use processes::Gateways;
+pub(crate) use processes::{Gateways, THREADS};
 
 /// Counts until `meanwhile` returns. Fails at a reply that cannot be right, or a closed connection.
 pub fn count_through<T>(address: &str, meanwhile: impl FnOnce() -> T) -> Result<(Tally, T)> {

@@ -17,6 +17,7 @@ use super::line::{Front, TIMEOUT};
 use crate::record::HEALING_TIME;
 
 const COUNT: usize = 2;
+pub const THREADS: u64 = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than a node waits for a silent gateway.
 const LONGEST_PAUSE_MILLIS: u64 = 4_500;
@@ -65,13 +66,20 @@ impl Gateways {
         Ok(())
     }
 
+    /// Kills it.
+    pub(super) fn replace_oldest(&mut self) -> Result<()> {
+        self.running.remove(0);
+        self.start_one()
+    }
+
     fn start_one(&mut self) -> Result<()> {
         let status = wait_for("a map", HEALING_TIME, || Ok(self.admin.status().ok()))?;
         let seeds = status.map.members().map(|it| it.info.client_address.as_str());
         let seeds = Vec::from_iter(seeds.filter(|it| !it.is_empty())).join(",");
         let (output, log) = (self.folder.join("gateway.out"), self.folder.join("gateways.log"));
         let mut command = Command::new(&self.binary);
-        command.args(["gateway", "--listen", "127.0.0.1:0", "--threads", "2", "--node", &seeds]);
+        command.args(["gateway", "--listen", "127.0.0.1:0", "--node", &seeds]);
+        command.args(["--threads", &THREADS.to_string()]);
         // The user's password and CA are for another cluster.
         command.env_clear().stdin(Stdio::null()).stdout(File::create(&output)?);
         command.stderr(File::options().create(true).append(true).open(log)?);
