@@ -35,6 +35,8 @@ pub struct Run {
     id: u64,
     footer: Footer,
     tombstone_bytes: u64,
+    /// Each manifest and each plan of merges asks every run for it.
+    memory_bytes: usize,
     /// These two are for its [`Outline`].
     footer_block: Vec<u8>,
     entries_around: OnceLock<Vec<u8>>,
@@ -122,7 +124,9 @@ impl Run {
         let Layout { footer, tombstone_bytes, .. } =
             Layout::read(&footer_block).expect("it was checked");
         let (start, id) = (layer.run_offset(), NEXT_ID.fetch_add(1, Relaxed));
+        let directory_bytes = directory.as_ref().map_or(0, Directory::memory_bytes);
         Self {
+            memory_bytes: size_of::<Self>() + index.memory_bytes() + directory_bytes,
             index,
             directory,
             has_state,
@@ -195,8 +199,7 @@ impl Run {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let directory_bytes = self.directory.as_ref().map_or(0, Directory::memory_bytes);
-        size_of::<Self>() + self.index.memory_bytes() + directory_bytes
+        self.memory_bytes
     }
 
     /// What its entries would take with nothing shared or compressed.
