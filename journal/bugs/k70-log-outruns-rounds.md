@@ -45,6 +45,9 @@ That limit on the log alone [stopped a healthy node](new-scripts-fill-the-log.md
 
 **Cost of that.** A node that is alone, or whose peers' logs are full too, serves no reads either until a round ends. A snapshot that it is taking starts again if that takes over 10 s.
 
+That is K63's other half. A test with a hung disk shows its cause: a partition with no waiting write does serve reads, and the others' reads wait for those writes (rule W5). So letting reads pass the log's hold would gain nothing.
+Reads would have to see the table without its staged changes, and still follow their own connection's writes. That was not built. `a_lone_node_serves_reads_beside_a_write_that_it_cannot_log` is expected to fail.
+
 **Tests.** In `crates/log/tests/store`, `a_round_does_not_sleep_for_milliseconds_on_each_image` and `disk_use_levels_off_when_rounds_are_slower_than_the_writes`
 each fail without their fix. The second runs on the store's threads, since the pause needs a clock.
 
