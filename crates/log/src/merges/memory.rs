@@ -18,11 +18,6 @@ const WRITTEN_PER_FREED: u64 = 256;
 const FREEABLE_AT: [u64; 2] = [1, 2];
 /// The same, for all that runs take: where memory is crowded, and where writers are slowest.
 const CROWDED_AT: [u64; 2] = [10, 14];
-/// Runs are many if their fixed cost is this fraction of the limit. They then leave rounds less memory,
-/// which makes the next runs smaller still...
-const LIMIT_PER_MANY_RUNS: u64 = 32;
-/// ...so merges begin once all that runs take reaches the first of these, and are urgent at the second.
-const MANY_RUNS_AT: [u64; 2] = [6, 7];
 
 /// Those that free most for what they write come first. A node that `is_quiet` leaves nothing unfreed.
 /// Samples can take reads, so until memory is crowded none is taken unless the stacks are shallow.
@@ -32,8 +27,8 @@ pub(super) fn plan(
     is_quiet: bool,
     is_shallow: bool,
 ) -> (Vec<Planned>, Debt) {
-    let [freeable_at, many_runs_at, crowded_at] =
-        [FREEABLE_AT, MANY_RUNS_AT, CROWDED_AT].map(|at| at.map(|it| limit / 16 * it));
+    let [freeable_at, crowded_at] =
+        [FREEABLE_AT, CROWDED_AT].map(|at| at.map(|it| limit / 16 * it));
     let held_bytes: u64 = slots.iter().map(|slot| memory_bytes(&slot.runs)).sum();
     if held_bytes < freeable_at[0] && !is_quiet {
         return Default::default();
@@ -45,16 +40,13 @@ pub(super) fn plan(
         sound.filter_map(|(index, slot)| Some((index, offer(slot, garbage(slot), is_crowded)?))),
     );
     let freeable_bytes = offers.iter().map(|(_, it)| it.freed_bytes).sum();
-    let runs: u64 = slots.iter().map(|slot| slot.runs.len() as u64).sum();
-    let has_many = held_bytes >= many_runs_at[0] && runs * RUN_BYTES >= limit / LIMIT_PER_MANY_RUNS;
-    if freeable_bytes < freeable_at[0] && !is_quiet && !is_crowded && !has_many {
+    if freeable_bytes < freeable_at[0] && !is_quiet && !is_crowded {
         return Default::default();
     }
     offers.sort_by_key(|(_, it)| it.written_bytes / it.freed_bytes);
     let debt = Debt::of(freeable_bytes, &freeable_at);
     let debt =
         if debt < Debt::URGENT { debt } else { debt.plus(Debt::of(held_bytes, &crowded_at)) };
-    let debt = if has_many { debt.max(Debt::of(held_bytes, &many_runs_at)) } else { debt };
     let planned = offers.into_iter().map(|(index, it)| (index, it.first..slots[index].runs.len()));
     (planned.collect(), debt)
 }

@@ -388,38 +388,26 @@ fn rounds_that_leave_partitions_for_later_keep_their_log_through_power_losses() 
     }
 }
 
-/// Three keys of four go to one partition, and memory holds 100 unwritten ones. Returns the most that
-/// the indexes took, and how many rounds wrote a quiet partition.
-fn sell_unevenly(partitions: u16, memory_limit: u64) -> (u64, usize) {
-    let tiny = Options::tiny(PARTITIONS, 1);
-    let sizes = Options { checkpoint_file_bytes: 1 << 20, log_floor_bytes: 1 << 20, ..tiny };
-    let mut model = Model::with(Options { segment_bytes: 64 << 10, ..sizes });
-    model.open.store.set_memory_limit(memory_limit);
-    model.changes_that_fit = Some(100);
-    let (mut index_bytes, mut seqnos) = (0, BTreeSet::new());
-    for key in 0..4_000 {
-        let partition = if key % 4 == 0 { key / 4 % partitions } else { 0 };
-        model.append(partition.into(), Change { key, row: None, deletes: false });
-        model.settle();
-        index_bytes = index_bytes.max(model.stats().index_bytes);
-        seqnos.extend(model.open.copies[1].stack.runs().first().map(|it| it.footer().seqno));
-    }
-    model.check();
-    (index_bytes, seqnos.len())
-}
-
 #[test]
 fn rounds_for_memory_write_quiet_partitions_less_often() {
     // A round leaves nothing out while little of the limit is unwritten.
-    let [whole, partial] = [1 << 30, 64 << 10].map(|limit| sell_unevenly(8, limit).1);
+    let [whole, partial] = [1 << 30, 64 << 10].map(|memory_limit| {
+        let tiny = Options::tiny(PARTITIONS, 1);
+        let sizes = Options { checkpoint_file_bytes: 1 << 20, log_floor_bytes: 1 << 20, ..tiny };
+        let mut model = Model::with(Options { segment_bytes: 64 << 10, ..sizes });
+        model.open.store.set_memory_limit(memory_limit);
+        model.changes_that_fit = Some(100);
+        let mut seqnos = BTreeSet::new();
+        for key in 0..4_000 {
+            let partition = if key % 4 == 0 { key / 4 % 8 } else { 0 };
+            model.append(partition.into(), Change { key, row: None, deletes: false });
+            model.settle();
+            seqnos.extend(model.open.copies[1].stack.runs().first().map(|it| it.footer().seqno));
+        }
+        model.check();
+        seqnos.len()
+    });
     assert!(whole >= 39 && partial <= whole / 3 * 2, "{partial} runs, against {whole}");
-}
-
-#[test]
-fn many_small_runs_leave_half_of_the_memory() {
-    let limit = sell_unevenly(1, 1 << 30).0 * 5 / 2;
-    let index_bytes = sell_unevenly(16, limit).0;
-    assert!(index_bytes <= limit / 2, "{index_bytes} bytes of indexes in {limit}");
 }
 
 /// Rounds leave small changes for later only while their memory is not needed.
