@@ -56,6 +56,9 @@ pub(crate) struct Copy<S: State> {
     pub rebuild_back_off: RebuildBackOff,
     /// The last epoch whose active lacked records that this copy has committed.
     pub diverged_in: Option<Epoch>,
+    /// The same, if only a mending has committed them. It then passes for empty to that active, but keeps
+    /// its state until a whole snapshot has come, since the active may have bad blocks.
+    pub superseded_in: Option<Epoch>,
 }
 
 /// The offers of a snapshot that a copy had no room for.
@@ -190,6 +193,11 @@ impl<S: State> Copy<S> {
         self.active().is_some_and(|active| {
             active.is_established(log) && active.paused_until.is_none() && !log.has_pending_abort()
         })
+    }
+
+    #[inline]
+    pub fn is_superseded(&self) -> bool {
+        self.superseded_in == Some(self.stored.promised)
     }
 
     /// The inbound stream, if it is the one named.

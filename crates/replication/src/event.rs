@@ -38,8 +38,7 @@ pub enum Event {
     /// The copy dropped its uncommitted records after `to`.
     RolledBack { partition: PartitionId, from: Seqno, to: Seqno },
     /// The active lacks records that this copy has committed. They are kept, and the copy stays
-    /// out of step, unless an operator forced the election or only a mending committed them. They
-    /// are then `discarded`.
+    /// out of step, unless an operator forced the election, in which case they are `discarded`.
     Diverged { partition: PartitionId, commit: Seqno, shared: Seqno, discarded: bool },
     /// A snapshot has replaced the copy's state.
     SnapshotInstalled { partition: PartitionId, to: Seqno },

@@ -21,6 +21,9 @@ const PAGE_BYTES: usize = 4 << 20;
 const MAX_PAGE_JSON_BYTES: usize = 128 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// See [`ExcerptPage::records`].
+type Records = Vec<(Epoch, Seqno)>;
+
 /// The pages that the command has brought from other copies. Their blocks wait in a file.
 pub struct StagedExcerpts {
     spools: Spools,
@@ -73,7 +76,7 @@ impl StagedExcerpts {
         let begun = staged.excerpts.pop_if(|(last, _)| last.next.is_some());
         let begun = begun.filter(|(last, _)| page.from.is_some() && last.next == page.from);
         ensure!(
-            begun.as_ref().map_or(page.from.is_none(), |(it, _)| it.record == page.record),
+            begun.as_ref().map_or(page.from.is_none(), |(it, _)| it.records == page.records),
             "that copy has changed meanwhile"
         );
         let (keys, mut blocks) =
@@ -87,8 +90,8 @@ impl StagedExcerpts {
         Ok(())
     }
 
-    /// The complete ones, each with the epoch of its seqno.
-    pub fn read(&self, checksum: u32) -> Result<Vec<(Epoch, run::Excerpt)>> {
+    /// The complete ones, each with its copy's records. Their seqnos have yet to be set.
+    pub fn read(&self, checksum: u32) -> Result<Vec<(Records, run::Excerpt)>> {
         let staged = self.staged.lock();
         ensure!(staged.checksum == checksum, "another `mend` has come between");
         let complete = staged.excerpts.iter().filter(|(last, _)| last.next.is_none());
@@ -97,10 +100,10 @@ impl StagedExcerpts {
             chunk.read(&mut block).map(|()| block)
         };
         Ok(Vec::from_iter(complete.map(|(last, blocks)| {
-            let ((epoch, seqno), lacking) = (last.record, last.lacking.clone());
+            let (records, lacking) = (last.records.clone(), last.lacking.clone());
             let blocks = Box::new(blocks.clone().into_iter().map(read));
             let partial_keys = last.partial_keys.clone();
-            (epoch, run::Excerpt { seqno, lacking, partial_keys, blocks })
+            (records, run::Excerpt { seqno: 0, lacking, partial_keys, blocks })
         })))
     }
 
@@ -125,13 +128,13 @@ impl<T: Table> Mender<'_, T> {
         lacking: Vec<KeyRange>,
         from: Option<OwnedName>,
     ) -> Result<ExcerptPage> {
-        let (record, stack, whole) = self.borrow_runs().await?;
+        let (records, stack, whole) = self.borrow_runs().await?;
         let whole = whole.context("a change to its copy needed a bad block")?;
         let read = move || {
             let start = (&from.clone().unwrap_or_default(), PAGE_BYTES);
             let run::Page { blocks, partial_keys, next } =
                 whole.excerpt((&stack, &lacking), &ranges, start)?;
-            Ok(ExcerptPage { record, lacking, from, blocks, partial_keys, next })
+            Ok(ExcerptPage { records, lacking, from, blocks, partial_keys, next })
         };
         spawn_blocking(read).await?
     }
@@ -139,17 +142,21 @@ impl<T: Table> Mender<'_, T> {
     pub async fn mend(
         &self,
         ranges: Vec<KeyRange>,
-        excerpts: Vec<(Epoch, run::Excerpt)>,
+        excerpts: Vec<(Records, run::Excerpt)>,
         accepts_loss: bool,
     ) -> Result<()> {
         let (holes, partition) = (self.holes().await?, self.partition);
         ensure!(holes.iter().map(Hole::range).eq(ranges), "its bad blocks have changed");
         let begin = call(self.outbox, move |node, _| {
-            let is_of_this_log = |(epoch, it): &(Epoch, run::Excerpt)| {
-                node.replicator().epoch_at(partition, it.seqno) == Some(*epoch)
+            let in_this_log = |(records, excerpt): (Records, run::Excerpt)| {
+                let is_shared =
+                    |&(epoch, at): &_| node.replicator().epoch_at(partition, at) == Some(epoch);
+                records
+                    .into_iter()
+                    .find(is_shared)
+                    .map(|(_, seqno)| run::Excerpt { seqno, ..excerpt })
             };
-            let excerpts =
-                Vec::from_iter(excerpts.into_iter().filter(is_of_this_log).map(|it| it.1));
+            let excerpts = Vec::from_iter(excerpts.into_iter().filter_map(in_this_log));
             ensure!(
                 accepts_loss || holes.iter().all(|hole| hole.is_covered_by(&excerpts)),
                 "it is too old, or has bad blocks there too"
@@ -188,7 +195,7 @@ impl<T: Table> Mender<'_, T> {
         holes.context("what had failed can be read again: restart it")
     }
 
-    async fn borrow_runs(&self) -> Result<((Epoch, Seqno), Stack, Option<Outgoing>)> {
+    async fn borrow_runs(&self) -> Result<(Records, Stack, Option<Outgoing>)> {
         let ((sender, runs), partition) = (oneshot::channel(), self.partition);
         let take = move |stack, whole| drop(sender.send((stack, whole)));
         let position = call(self.outbox, move |node, _| node.lend_runs(partition, take)).await;

@@ -10,17 +10,20 @@ use crate::run_snapshot::{Mend, RunPolicy};
 
 impl<T: Table> Node<T> {
     /// Gives the table's runs to `take`, even if a bad block has failed it. With them comes all of
-    /// it as one run, unless a change needed that block. Returns the epoch and seqno of that state.
+    /// it as one run, unless a change needed that block. Returns the records at which a log has that
+    /// state, the last first.
     pub fn lend_runs(
         &mut self,
         partition: PartitionId,
         take: impl FnOnce(Stack, Option<Outgoing>) + Send + 'static,
-    ) -> Option<(Epoch, Seqno)> {
+    ) -> Option<Vec<(Epoch, Seqno)>> {
         let position =
             self.replicator.is_loaded().then(|| self.replicator.committed(partition))??;
         self.replicator.apply(partition);
         self.outbox.lock().queue_task(partition, Task::LendRuns(Box::new(take)));
-        Some(position)
+        Some(Vec::from_iter(
+            [position].into_iter().chain(self.replicator.before_mending(partition)),
+        ))
     }
 
     /// Starts to rebuild a failed active. Its log must lead through each excerpt's

@@ -45,7 +45,7 @@ impl<S: State> Replicator<S> {
         self.last_stream += 1;
         let (log, window) =
             (&copy.stored.log, ReceiveWindow::new(self.settings.stream_window_bytes));
-        let open = Open {
+        let mut open = Open {
             epoch,
             last: log.last(),
             commit: log.commit(),
@@ -53,9 +53,12 @@ impl<S: State> Replicator<S> {
             history: log.history().clone(),
             resume: copy.arrived.map(|(resume, _)| resume),
         };
+        if copy.is_superseded() {
+            (open.last, open.commit, open.history) = Default::default();
+        }
         let link = self.links.get_mut(&link_id).expect("a peer's link exists");
         ToProducer::Open(open).put(&mut link.control, partition, self.last_stream);
-        if copy.stored.state_failed {
+        if copy.stored.state_failed || copy.is_superseded() {
             ToProducer::Rebuild.put(&mut link.control, partition, self.last_stream);
         }
         link.inbound_streams += 1;
@@ -112,7 +115,11 @@ impl<S: State> Replicator<S> {
             self.events.push_back(Event::RolledBack { partition, from, to });
             return self.open_stream(partition);
         }
-        let discarded = agreed <= to || log.history().last_epoch() < copy.assignment.forced_epoch;
+        let discarded = log.history().last_epoch() < copy.assignment.forced_epoch;
+        if agreed <= to && !discarded {
+            copy.superseded_in = Some(copy.stored.promised);
+            return self.open_stream(partition);
+        }
         copy.diverged_in = (!discarded).then_some(copy.assignment.epoch);
         self.events.push_back(Event::Diverged { partition, commit, shared: to, discarded });
         if discarded {
@@ -308,6 +315,7 @@ impl<S: State> Replicator<S> {
             }
             Data::SnapshotEnd => {
                 (copy.arrived, copy.is_installing) = (None, !log.state.has_room());
+                copy.superseded_in = None;
                 self.events.push_back(Event::SnapshotInstalled { partition, to: log.last() });
             }
             Data::Changes { .. } => unreachable!("they are no part of a snapshot"),
@@ -326,14 +334,17 @@ impl<S: State> Replicator<S> {
     #[inline(always)]
     fn note_received(&mut self, partition: PartitionId, has_news: bool) {
         let copy = &mut self.copies[usize::from(partition)];
+        let (last, commit) = match copy.is_superseded() {
+            true => (0, 0),
+            false => (copy.stored.log.last(), copy.stored.log.commit()),
+        };
         let Role::Consumer(inbound) = &mut copy.role else { return };
         // A copy that seems to be in step may be handed its partition, and must then serve at once.
         let Some(log_end) = inbound.log_end.filter(|_| !copy.is_installing) else { return };
-        if copy.stored.log.last() >= log_end {
+        if last >= log_end {
             self.journal.mark_repaired(partition, &mut copy.stored);
         }
-        let log = &copy.stored.log;
-        if !copy.is_readable && log.commit() >= log_end {
+        if !copy.is_readable && commit >= log_end {
             copy.is_readable = true;
             self.became_readable.insert(partition);
         }
@@ -342,7 +353,7 @@ impl<S: State> Replicator<S> {
             inbound.returned = received;
             // An observer keeps only a commit point, and resumes from there.
             let is_observer = self.identity.node >= FIRST_OBSERVER_ID;
-            let (stream, seqno) = (inbound.id, if is_observer { log.commit() } else { log.last() });
+            let (stream, seqno) = (inbound.id, if is_observer { commit } else { last });
             self.journal.after_sync(AfterSync::Acknowledge { partition, stream, seqno, received });
         }
     }

@@ -1,7 +1,7 @@
 //! A failed active replaces its state with one that it has mended (rule D5).
 //!
 //! The new state may lack keys, so it takes the next seqno. Every other copy is then behind, and
-//! needs a whole snapshot. If they elect another instead, this copy starts again empty.
+//! needs a whole snapshot. If they elect another instead, this copy takes a whole snapshot of that.
 
 use super::Replicator;
 use super::journaling::AfterSync;
@@ -55,6 +55,14 @@ impl<S: State> Replicator<S> {
     pub fn committed(&self, partition: PartitionId) -> Option<(Epoch, Seqno)> {
         let commit = self.copy(partition).stored.log.commit();
         Some((self.epoch_at(partition, commit)?, commit))
+    }
+
+    /// The record before that, if a mending has only just taken the last seqno. A log that has missed
+    /// the mending has the same keys there, but for any that were given up.
+    pub fn before_mending(&self, partition: PartitionId) -> Option<(Epoch, Seqno)> {
+        let stored = &self.copy(partition).stored;
+        let seqno = stored.committed_alone.1.checked_sub(1)?;
+        Some((self.epoch_at(partition, seqno)?, seqno)).filter(|_| stored.commit() == seqno + 1)
     }
 
     /// The epoch of the copy's record at `seqno`. Two logs that agree on it are the same up to there.

@@ -138,10 +138,6 @@ impl<S: State> Replicator<S> {
             }
             None => (0, Prefix::Shared),
         };
-        // That copy may then discard itself, and may have the only sound state.
-        if kept < open.commit && copy.stored.state_failed {
-            return Err((EndReason::NotActive, 0));
-        }
         if kept < open.last { Err((EndReason::Rollback, kept)) } else { Ok(prefix) }
     }
 

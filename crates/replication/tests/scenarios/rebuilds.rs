@@ -114,18 +114,23 @@ fn mended_alone() -> Cluster {
 }
 
 #[test]
-fn a_mended_copy_gives_way_only_to_an_active_that_has_not_failed() {
-    for has_failed in [false, true] {
-        let mut cluster = mended_alone();
-        cluster.crash(0);
-        let active = cluster.elect(0, &[1, 2]);
-        cluster.settle();
-        if has_failed {
-            fail(&mut cluster, active);
-        }
-        cluster.restart(0);
-        cluster.run(1_000);
-        assert_eq!(cluster.text(0, 0), "seat=ada");
-        assert_eq!(cluster.progress(0).in_step.contains(&0), !has_failed);
-    }
+fn a_mended_copy_stays_whole_until_the_new_active_has_sent_all_of_its_own() {
+    let mut cluster = mended_alone();
+    let shared = cluster.on(1).committed(0);
+    cluster.crash(0);
+    let active = cluster.elect(0, &[1, 2]);
+    cluster.commit(0, "seat=bo");
+    // As if it had yet to meet its bad block.
+    cluster.node(active).replicator.state_mut(0).freeze_time = 1_500;
+    cluster.restart(0);
+    cluster.run(1_000);
+    assert_eq!(
+        (cluster.text(0, 0).as_str(), cluster.on(0).before_mending(0)),
+        ("seat=ada", shared)
+    );
+    assert!(!cluster.position(0, 0).proven && !cluster.progress(0).in_step.contains(&0));
+    cluster.settle();
+    cluster.commit(0, "seat=cy");
+    cluster.settle();
+    assert_eq!((cluster.text(0, 0).as_str(), cluster.on(0).before_mending(0)), ("seat=cy", None));
 }

@@ -55,10 +55,13 @@ impl Admin {
         (ranges, lacking): (&[KeyRange], &[KeyRange]),
         pages: &mut Option<u32>,
     ) -> Result<()> {
-        let (mut from, mut record) = (None, None);
+        let (mut from, mut records) = (None, None);
         loop {
             let page = self.excerpt_page(other, partition, (ranges, lacking), from)?;
-            ensure!(*record.get_or_insert(page.record) == page.record, "its copy is changing");
+            ensure!(
+                *records.get_or_insert(page.records.clone()) == page.records,
+                "its copy is changing"
+            );
             *pages = Some(self.stage(address, &page, *pages)?);
             from = page.next;
             if from.is_none() {

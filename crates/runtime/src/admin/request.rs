@@ -168,8 +168,8 @@ pub struct Digest {
 /// Part of an [excerpt](braidstream_log::run::Excerpt) of a copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExcerptPage {
-    /// The copy's last committed one.
-    pub record: (Epoch, Seqno),
+    /// Those at which a log has the copy's state, the last first.
+    pub records: Vec<(Epoch, Seqno)>,
     pub lacking: Vec<KeyRange>,
     /// Where it starts, unless it is the first.
     pub from: Option<OwnedName>,
