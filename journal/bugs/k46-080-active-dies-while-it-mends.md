@@ -10,6 +10,6 @@ Rank 3, after several faults. Fixed. A known issue of 0.8.0, found by a develope
 
 Our first fix had it start again empty, unless the active had failed. That [lost seats](new-mended-copy-is-thrown-away.md).
 
-**Cost.** One more kind of journal entry. The copy is sent the whole partition, once the active's log is as long as its own.
+**Cost.** One more kind of journal entry. The copy is sent the whole partition.
 
 **Tests.** `an_active_that_dies_while_it_mends_rejoins` and `a_mended_copy_stays_whole_until_the_new_active_has_sent_all_of_its_own`.

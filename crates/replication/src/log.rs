@@ -32,6 +32,8 @@ pub(crate) struct Log<S> {
     history: History,
     /// The commit point in the last checkpoint, or 0 if `state` no longer follows from that.
     pub checkpointed: Seqno,
+    /// See [`Entry::CommittedAlone`](crate::journal::Entry::CommittedAlone).
+    pub committed_alone: (Seqno, Seqno),
 }
 
 /// Assembled beside the state, so that readers see all of it or none (rule S3).
@@ -47,6 +49,7 @@ impl<S> Log<S> {
         let Self { tail, commit, applied, aborted, state, checkpointed, history, .. } = self;
         let state = convert(state);
         Log {
+            committed_alone: self.committed_alone,
             tail,
             commit,
             applied,
@@ -72,6 +75,7 @@ impl<S: State> Log<S> {
             aborted: Vec::new(),
             state,
             checkpointed: 0,
+            committed_alone: (0, 0),
             history,
             arriving: None,
         }
@@ -114,6 +118,12 @@ impl<S: State> Log<S> {
 
     pub fn commit(&self) -> Seqno {
         self.commit
+    }
+
+    /// Its commit point, but for what a mending has committed alone. A later commit vouches for that.
+    pub fn agreed_commit(&self) -> Seqno {
+        let (after, last) = self.committed_alone;
+        if self.commit <= last { self.commit.min(after) } else { self.commit }
     }
 
     pub fn history(&self) -> &History {
@@ -222,7 +232,10 @@ impl<S: State> Log<S> {
                     return Err(EndReason::Undecodable);
                 }
                 // A whole snapshot may rebuild the state of a copy that lacks no record.
-                if since > self.commit || to < self.last() + u64::from(since > 0) {
+                // It may also replace what a mending has committed alone.
+                let replaces_mending = since == 0 && self.agreed_commit() < self.commit;
+                let last = if replaces_mending { self.agreed_commit() } else { self.last() };
+                if since > self.commit || to < last + u64::from(since > 0) {
                     return Err(EndReason::OutOfOrder);
                 }
                 self.apply();

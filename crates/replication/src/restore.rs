@@ -21,8 +21,6 @@ pub struct StoredCopy<S> {
     /// The journal holds another copy, which this start could not read and the next one may.
     pub(crate) is_stand_in: bool,
     pub(crate) log: Log<S>,
-    /// See [`Entry::CommittedAlone`].
-    pub(crate) committed_alone: (Seqno, Seqno),
     /// It is not journaled either, since each start reads past the gap again.
     pub(crate) salvaged: Option<Box<Remade>>,
 }
@@ -30,16 +28,7 @@ pub struct StoredCopy<S> {
 impl<S> StoredCopy<S> {
     /// The same copy, with its state in another form.
     pub fn map_state<T>(self, convert: impl FnOnce(S) -> T) -> StoredCopy<T> {
-        let Self {
-            log,
-            promised,
-            damaged,
-            gone_back,
-            state_failed,
-            is_stand_in,
-            salvaged,
-            committed_alone,
-        } = self;
+        let Self { log, promised, damaged, gone_back, state_failed, is_stand_in, salvaged } = self;
         StoredCopy {
             log: log.map_state(convert),
             promised,
@@ -48,7 +37,6 @@ impl<S> StoredCopy<S> {
             state_failed,
             is_stand_in,
             salvaged,
-            committed_alone,
         }
     }
 
@@ -91,7 +79,6 @@ impl<S: State> StoredCopy<S> {
             state_failed: false,
             is_stand_in: false,
             salvaged: None,
-            committed_alone: (0, 0),
         })
     }
 
@@ -108,12 +95,6 @@ impl<S: State> StoredCopy<S> {
     /// Its commit point.
     pub fn commit(&self) -> Seqno {
         self.log.commit()
-    }
-
-    /// Its commit point, but for what a mending has committed alone. A later commit vouches for that.
-    pub(crate) fn agreed_commit(&self) -> Seqno {
-        let ((after, last), commit) = (self.committed_alone, self.log.commit());
-        if commit <= last { commit.min(after) } else { commit }
     }
 
     pub(crate) fn end(&self) -> (Epoch, Seqno) {
@@ -155,7 +136,7 @@ impl<S: State> StoredCopy<S> {
 
     fn clear_log(&mut self) {
         self.log.checkpointed = 0;
-        (self.salvaged, self.committed_alone) = (None, (0, 0));
+        (self.salvaged, self.log.committed_alone) = (None, (0, 0));
         self.log.abandon_snapshot();
         self.log.restart_at(0, History::default());
     }
@@ -167,10 +148,10 @@ impl<S: State> StoredCopy<S> {
 
     /// Freezes what has changed since the last image, or everything.
     pub(crate) fn freeze(&mut self, is_whole: bool) -> CopyImage<S> {
-        let (agreed, log) = (self.agreed_commit(), &mut self.log);
+        let (agreed, log) = (self.log.agreed_commit(), &mut self.log);
         let (commit, mut image) = (log.commit(), CopyImage::default());
         if agreed < commit {
-            image.queue(&Entry::CommittedAlone(agreed, self.committed_alone.1));
+            image.queue(&Entry::CommittedAlone(agreed, log.committed_alone.1));
         }
         image.queue(&Entry::Promise(self.promised));
         image.queue(if self.damaged { &Entry::Damaged } else { &Entry::Repaired });
@@ -217,7 +198,7 @@ impl<S: State> Replay for StoredCopy<S> {
             Entry::Rollback(last) => self.log.roll_back(last).or(Err(Malformed))?,
             Entry::Damaged => self.damaged = true,
             Entry::GoneBack => self.gone_back = true,
-            Entry::CommittedAlone(after, last) => self.committed_alone = (after, last),
+            Entry::CommittedAlone(after, last) => self.log.committed_alone = (after, last),
             Entry::Repaired => (self.damaged, self.gone_back) = (false, false),
             Entry::Delete => drop(self.clear()),
             Entry::Durable(seqno, history) if S::IS_DURABLE && history.fits(seqno) => {

@@ -105,7 +105,7 @@ impl<S: State> Replicator<S> {
 
     fn roll_back(&mut self, partition: PartitionId, to: Seqno) {
         let copy = &mut self.copies[usize::from(partition)];
-        let (agreed, log) = (copy.stored.agreed_commit(), &mut copy.stored.log);
+        let (agreed, log) = (copy.stored.log.agreed_commit(), &mut copy.stored.log);
         let (from, commit) = (log.last(), log.commit());
         if to >= from {
             return;
@@ -315,7 +315,6 @@ impl<S: State> Replicator<S> {
             }
             Data::SnapshotEnd => {
                 (copy.arrived, copy.is_installing) = (None, !log.state.has_room());
-                copy.superseded_in = None;
                 self.events.push_back(Event::SnapshotInstalled { partition, to: log.last() });
             }
             Data::Changes { .. } => unreachable!("they are no part of a snapshot"),
@@ -325,6 +324,10 @@ impl<S: State> Replicator<S> {
         }
         if let Some(receipt) = receipt {
             self.journal.append(partition, &Entry::Receipt(&receipt));
+        }
+        if data == Data::SnapshotEnd && copy.superseded_in.take().is_some() {
+            log.committed_alone = (0, 0);
+            self.journal.append(partition, &Entry::CommittedAlone(0, 0));
         }
         self.retire(replaced);
         Ok(())

@@ -31,9 +31,9 @@ impl<S: State> Replicator<S> {
         let (Role::Active(active), true) = (&mut copy.role, copy.stored.state_failed) else {
             return false;
         };
-        let (agreed, log) = (copy.stored.agreed_commit(), &mut copy.stored.log);
+        let (agreed, log) = (copy.stored.log.agreed_commit(), &mut copy.stored.log);
         let (to, history) = (log.last() + 1, log.history().clone());
-        copy.stored.committed_alone = (agreed, to);
+        log.committed_alone = (agreed, to);
         self.journal.append(partition, &Entry::CommittedAlone(agreed, to));
         (active.branch, active.is_unconfirmed) = (log.last(), true);
         log.commit_to(log.last());
@@ -61,7 +61,7 @@ impl<S: State> Replicator<S> {
     /// the mending has the same keys there, but for any that were given up.
     pub fn before_mending(&self, partition: PartitionId) -> Option<(Epoch, Seqno)> {
         let stored = &self.copy(partition).stored;
-        let seqno = stored.committed_alone.1.checked_sub(1)?;
+        let seqno = stored.log.committed_alone.1.checked_sub(1)?;
         Some((self.epoch_at(partition, seqno)?, seqno)).filter(|_| stored.commit() == seqno + 1)
     }
 

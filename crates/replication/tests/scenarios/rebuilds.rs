@@ -134,3 +134,18 @@ fn a_mended_copy_stays_whole_until_the_new_active_has_sent_all_of_its_own() {
     cluster.settle();
     assert_eq!((cluster.text(0, 0).as_str(), cluster.on(0).before_mending(0)), ("seat=cy", None));
 }
+
+#[test]
+fn a_mended_copy_makes_a_majority_with_an_active_that_has_committed_less() {
+    let mut cluster = mended_alone();
+    cluster.crash(0);
+    cluster.cut(1, 2);
+    assert_eq!(cluster.elect(0, &[1, 2]), 1);
+    cluster.crash(2);
+    cluster.restart(0);
+    cluster.commit(0, "seat=bo");
+    cluster.settle();
+    cluster.restart(0);
+    cluster.settle();
+    assert_eq!(cluster.text(0, 0), "seat=bo");
+}
