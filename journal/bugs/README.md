@@ -609,7 +609,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A backup could miss a step back of all the clocks](new-unnoticed-step-back.md) |
 | 2 | Fixed | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
 | 2 | Fixed | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
-| 2 | Partly fixed | [`mend` fetched a collection only whole](k02-080-mend-takes-collections-whole.md) |
+| 2 | Fixed | [`mend` fetched a collection only whole](k02-080-mend-takes-collections-whole.md) |
 | 2 | Open | [A switchover moves an expiry by the link's delay](k07-080-switchover-moves-expiries.md) |
 | 2 | Partly fixed | [Messages on channels named like events, and sharded ones that pass](k14-080-messages-missed-in-silence.md) |
 | 2 | Fixed | [Some cached replies are never invalidated](k15-080-cached-replies-never-invalidated.md) |

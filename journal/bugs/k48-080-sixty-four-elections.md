@@ -20,6 +20,6 @@ So branches with one tag form a chain, and the oldest remembered branch vouches 
 
 **Cost.** If two disks of three go back unnoticed while the third copy runs and is behind, that election loses commits and keeps its tag. That is [outside the guarantees](../heard-marks.md#what-is-left). A follower that then misses 64 more elections no longer notices it.
 
-**What is left.** A follower that misses a restart of all of a partition's copies, and then 64 elections, is treated as before. In a cluster of one node, that is any 65 restarts. A bounded list cannot do without some such limit, since each of those restarts may be from an old folder, and takes a random number to tell.
+**What is left.** A follower that misses a restart of all of a partition's copies, and then 64 elections, is treated as before. So is one that misses an election which a node won just after its own restart, by a longer log. In a cluster of one node, that is any 65 restarts. A bounded list cannot do without some such limit, since each of those restarts may be from an old folder, and takes a random number to tell.
 
 **Tests.** `an_observer_that_lost_nothing_goes_on_however_many_elections_it_missed`, `only_an_election_that_cannot_have_lost_a_commit_keeps_the_tag`, and on real nodes `a_standby_and_tail_go_on_however_many_restarts_of_one_node_they_have_missed`. `an_observer_that_missed_a_restart_of_all_goes_on_too` is expected to fail.

@@ -38,6 +38,25 @@ fn a_node_whose_syncs_hang_gives_up_its_actives_until_it_recovers() {
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_node_whose_syncs_hang_follows_the_map_past_another_nodes_start() {
+    let mut rig = Setup::nodes(5).partitions(4).shim().start();
+    let leader = rig.wait_until(|it| it.map.cluster_version() >= 3).raft_leader.unwrap();
+    let (sick, restarted) = ((leader + 1) % 5, (leader + 2) % 5);
+    rig.sicken(sick, Sickness::HungSyncs).unwrap();
+    let incarnation = |status: &ClusterStatus| status.map.member(restarted).unwrap().incarnation;
+    let before = incarnation(&rig.status());
+    rig.cluster.kill(restarted).unwrap();
+    rig.cluster.start(restarted).unwrap();
+    let version = rig.wait_until(|it| incarnation(it) > before).map.version();
+    let follows = (0..30).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        rig.node_status(sick).map_version >= version
+    });
+    assert!(follows, "known bug: it takes no map until its disk has noted the registration");
+}
+
+#[test]
 fn a_node_with_a_slow_disk_gives_up_its_actives_until_it_recovers() {
     is_named_and_relieved(Sickness::ThrottledDisk { kib_per_second: 8 }, "disk");
 }
