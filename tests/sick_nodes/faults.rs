@@ -41,7 +41,8 @@ fn a_node_whose_syncs_hang_gives_up_its_actives_until_it_recovers() {
 #[should_panic(expected = "known bug:")]
 fn a_node_whose_syncs_hang_follows_the_map_past_another_nodes_start() {
     let mut rig = Setup::nodes(5).partitions(4).shim().start();
-    let leader = rig.wait_until(|it| it.map.cluster_version() >= 3).raft_leader.unwrap();
+    let status = rig.wait_until(|it| it.map.cluster_version() >= 3 && it.raft_leader.is_some());
+    let leader = status.raft_leader.unwrap();
     let (sick, restarted) = ((leader + 1) % 5, (leader + 2) % 5);
     rig.sicken(sick, Sickness::HungSyncs).unwrap();
     let incarnation = |status: &ClusterStatus| status.map.member(restarted).unwrap().incarnation;
