@@ -82,6 +82,12 @@ fn a_node_that_holds_more_than_an_idle_one_is_noticed() {
 }
 
 #[test]
+fn edits_of_users_and_libraries_keep_one_order_at_nodes_and_gateways() {
+    let kinds = "kill,pause-leader,cut-leader,cut-one-way,power-loss-all";
+    assert!(pass_with(6, kinds, "--cuts both --gateway --edits").contains("in one order"));
+}
+
+#[test]
 fn impostors_go_unnoticed() {
     let text = pass(2, "impostor-some,blank-founders");
     assert!(text.contains("impostor-some") && text.contains("blank-founders"), "{text}");

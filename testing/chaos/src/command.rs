@@ -13,6 +13,7 @@ use braidstream_local::{Plan, Scratch};
 use braidstream_runtime::admin::Admin;
 use clap::{ValueEnum, value_parser};
 
+use crate::edits::edit_through;
 use crate::gateways::{Gateways, THREADS, Tally, churn, use_gateways};
 use crate::history::Writer;
 use crate::lab::Lab;
@@ -66,6 +67,10 @@ struct LabArgs {
     /// replies. At the end delete every key, and check that the nodes return to their idle size
     #[arg(long, value_name = "N", default_value_t = 0)]
     gateway_starts: usize,
+
+    /// Also edit a user and a library, and check the edits, logins, calls and messages for one order
+    #[arg(long)]
+    edits: bool,
 
     #[command(flatten)]
     scratch: Scratch,
@@ -276,11 +281,24 @@ fn in_lab(
         std::fs::create_dir(&folder)?;
         Gateways::start(&binary, &folder, admin.clone())
     };
+    let cluster = &nemesis.lab.cluster;
+    let nodes = Vec::from_iter(cluster.ids().into_iter().map(|id| cluster.client_address(id)));
     let break_things = || {
+        let run = |gateways: &[String]| {
+            if !args.edits {
+                return script(&mut nemesis);
+            }
+            let (summary, outcome) =
+                edit_through((&nodes, gateways), seed, |_| script(&mut nemesis))?;
+            eprintln!("in one order: {summary}");
+            outcome
+        };
         let outcome = beside_churn(args, start_gateways, || match args.gateway {
-            true => start_gateways("gateways")
-                .and_then(|it| behind_gateways(it, (faults, seed), || script(&mut nemesis))),
-            false => script(&mut nemesis),
+            true => start_gateways("gateways").and_then(|it| {
+                let addresses = it.addresses();
+                behind_gateways(it, (faults, seed), || run(&addresses))
+            }),
+            false => run(&[]),
         });
         nemesis.read_logs().and(outcome)
     };

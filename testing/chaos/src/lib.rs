@@ -5,6 +5,7 @@
 
 mod check;
 mod command;
+pub mod edits;
 mod gateways;
 pub mod history;
 pub mod lab;
