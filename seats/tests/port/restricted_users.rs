@@ -309,3 +309,35 @@ fn a_removed_node_takes_no_password_that_it_cannot_check() {
         assert_eq!(end.kind(), std::io::ErrorKind::UnexpectedEof);
     }
 }
+
+#[test]
+fn a_denial_that_no_table_can_confirm_is_a_refusal() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~jobs -info -multi");
+    let mut client = worker(&node);
+    refuse_everything(&node);
+    for request in ["get seat", "info"] {
+        let reply = client.call(request);
+        assert!(reply.contains("nothing was applied"), "{request}: {reply}");
+    }
+    client.send("multi\nrpush jobs outside");
+    assert!(client.receive().contains("nothing was applied"));
+    assert!(client.0.receive().is_err(), "the command behind it runs outside its transaction");
+}
+
+#[test]
+fn a_pipelines_login_does_not_go_by_rules_that_came_after_its_question() {
+    let node = Node::start();
+    allow_keys(&node, 1, "~*");
+    let mut client = node.connect();
+    let id = client.call("client id");
+    client.send("auth worker none\nblpop jobs 0\nauth worker new");
+    assert_eq!(client.receive(), "OK");
+    node.wait_for(|it| it.blocked == 1);
+    refuse_everything(&node);
+    allow_keys(&node, 2, "~* resetpass >new");
+    node.connect().call(&format!("client unblock {id}"));
+    client.receive();
+    let login = client.receive();
+    assert!(login.contains("nothing was applied"), "{login}");
+}

@@ -10,7 +10,7 @@ use super::{Failure, Flow, Session, own};
 use crate::acl::log::{self, Context};
 use crate::acl::{Account, Denial, Grant, WatchMode, catalog};
 use crate::commands::{CommandInfo, MAX_KEY_BYTES, Refusal, lookup};
-use crate::port::dispatch::Dispatch;
+use crate::port::dispatch::{Dispatch, Sink};
 use crate::port::shared::Shared;
 use crate::resp::Args;
 
@@ -37,40 +37,57 @@ impl NamedUser {
 }
 
 impl Session {
-    /// Every request of a named user passes here, before any handler sees it.
+    /// Every request of a named user passes here, before any handler sees it. `None` lets it go on.
     #[inline(never)]
-    pub(super) fn authorize(&mut self, args: Args, dispatch: &Dispatch) -> Result<Flow, Failure> {
+    pub(super) fn authorize(
+        &mut self,
+        args: Args,
+        sink: &mut Sink,
+    ) -> Result<Option<Flow>, Failure> {
         if self.follow_rules() == Flow::Close {
-            return Ok(Flow::Close);
+            return Ok(Some(Flow::Close));
         }
         if self.user.as_ref().is_some_and(|user| user.is_unconfirmed)
             && !own::lookup(&args[0]).is_some_and(|own| own.has_flag("no_auth"))
         {
-            self.require_current_rules(&dispatch.shared)?;
+            self.require_current_rules(&sink.dispatch.shared)?;
             match self.user.as_mut().filter(|it| it.grant.user.accepts_certificate()) {
                 Some(user) => user.is_unconfirmed = false,
-                None => return Ok(Flow::Close),
+                None => return Ok(Some(Flow::Close)),
             }
         }
         let (Some(info), Some(NamedUser { grant, .. })) = (own::find(&args[0]), &self.user) else {
-            return Ok(Flow::Continue);
+            return Ok(None);
         };
-        let mut text = if info.keys(args).into_iter().flatten().any(|key| key.len() > MAX_KEY_BYTES)
-        {
-            Refusal::KeyTooLong.to_string()
-        } else if let Err(denial) = grant.permissions().check(info, args, self.database) {
-            // No rule can allow a subcommand that we lack, and libraries try some with each login.
-            if catalog::find(info.name, args).is_some() {
-                self.confirm_denial(&dispatch.shared)?;
-                self.note_denial(info.name, denial, dispatch);
-            }
-            format!("NOPERM {}", denial.describe(&grant.name))
-        } else {
-            if self.is_denied_by_watch_mode(info, args) {
-                self.confirm_denial(&dispatch.shared)?;
-            }
-            return Ok(Flow::Continue);
+        if info.keys(args).into_iter().flatten().any(|key| key.len() > MAX_KEY_BYTES) {
+            return Err(self.turn_down(info, args, Refusal::KeyTooLong.to_string()));
+        }
+        let denial = grant.permissions().check(info, args, self.database).err();
+        // No rule can allow a subcommand that we lack, and libraries try some with each login.
+        let rests_on_rules = match denial {
+            Some(_) => catalog::find(info.name, args).is_some(),
+            None => self.is_denied_by_watch_mode(info, args),
         };
+        // The right may just have been given, so a denial counts only by the current rules.
+        if rests_on_rules && let Err(failure) = self.require_current_rules(&sink.dispatch.shared) {
+            return match lookup(&args[0]) {
+                _ if failure.is_postponed() => Err(failure),
+                Some(spec) => {
+                    self.refuse_for_lack_of_rules(spec, args, sink).map(|()| Some(Flow::Continue))
+                }
+                None => Err(self.turn_down(info, args, failure.0)),
+            };
+        }
+        let Some(denial) = denial else { return Ok(None) };
+        if rests_on_rules {
+            self.note_denial(info.name, denial, sink.dispatch);
+        }
+        let text = format!("NOPERM {}", denial.describe(&grant.name));
+        Err(self.turn_down(info, args, text))
+    }
+
+    #[cold]
+    fn turn_down(&mut self, info: &CommandInfo, args: Args, mut text: String) -> Failure {
         match info.name {
             // Some libraries hide the error, and go on to `EXEC`.
             "watch" => self.watches.note_refusal(),
@@ -80,8 +97,7 @@ impl Session {
             }
             _ => {}
         }
-        info.check_arity(args.len())?;
-        Err(Failure(text))
+        info.check_arity(args.len()).map_or_else(Failure::from, |()| Failure(text))
     }
 
     /// Whether its handler may refuse what another mode would allow.

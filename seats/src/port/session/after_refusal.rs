@@ -18,7 +18,7 @@ impl Session {
             return Flow::Close;
         }
         // The commands behind a refused `MULTI` would run one by one, outside their transaction.
-        if is_any(&["multi"]) && error.starts_with("NOPERM") {
+        if is_any(&["multi"]) && (lacks_rules || error.starts_with("NOPERM")) {
             return Flow::Close;
         }
         // An open transaction has been aborted, and takes the commands behind this one with it.

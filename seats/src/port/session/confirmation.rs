@@ -37,6 +37,8 @@ pub(crate) struct Confirmation {
     /// How much input had been read when the last question was asked.
     asked_at: u64,
     failure: Option<String>,
+    /// The rules that it asked about. Newer ones may have yet to reach most members.
+    asked_about: Name,
     /// The port's rules when the request, or its transaction, began.
     admitted_by: Name,
 }
@@ -74,22 +76,18 @@ pub(super) fn cannot_check_rules(shared: &Shared) -> bool {
 impl Session {
     /// Call it before the request has had any effect, since it may start again.
     pub(super) fn require_current_rules(&self, shared: &Shared) -> Result<(), Failure> {
-        let Confirmation { request_end, asked_at, failure, .. } = &self.confirmation;
+        let Confirmation { request_end, asked_at, failure, asked_about, .. } = &self.confirmation;
         // With no rules yet, whatever needs them is refused anyway.
         if !shared.accounts.are_known() {
             Ok(())
         } else if self.has_unchecked_rules(shared) {
             Err(CUT_OFF.into())
-        } else if request_end > asked_at {
+        } else if request_end > asked_at || failure.is_none() && *asked_about != shared.rules.name()
+        {
             Err(Failure::POSTPONED)
         } else {
             failure.clone().map_or(Ok(()), |text| Err(Failure(text)))
         }
-    }
-
-    /// The right may just have been given, so a denial waits. If no table can say, it stands.
-    pub(super) fn confirm_denial(&self, shared: &Shared) -> Result<(), Failure> {
-        self.require_current_rules(shared).err().filter(Failure::is_postponed).map_or(Ok(()), Err)
     }
 
     #[inline]
@@ -107,12 +105,23 @@ impl Session {
     ) -> Result<bool, Failure> {
         match self.require_current_rules(&sink.dispatch.shared) {
             Err(failure) if !failure.is_postponed() => {
-                let slot = encode::common_slot(self.database, Some(spec), spec.info.keys(args)?)?;
-                self.refuse_at(slot, Refusal::Unavailable, sink);
-                Ok(false)
+                self.refuse_for_lack_of_rules(spec, args, sink).map(|()| false)
             }
             outcome => outcome.map(|()| true),
         }
+    }
+
+    /// As its partition would, so that it keeps its place in a pipeline (rule W9).
+    #[cold]
+    pub(super) fn refuse_for_lack_of_rules(
+        &mut self,
+        spec: &Spec,
+        args: Args,
+        sink: &mut Sink,
+    ) -> Result<(), Failure> {
+        let slot = encode::common_slot(self.database, Some(spec), spec.info.keys(args)?)?;
+        self.refuse_at(slot, Refusal::Unavailable, sink);
+        Ok(())
     }
 
     /// Whether the port's own answer to this command depends on the rules.
@@ -200,7 +209,10 @@ impl Question {
             Err(Failure(text)) => Some(text),
         };
         match (self.edit, failure) {
-            (None, failure) => session.confirmation.failure = failure,
+            (None, failure) => {
+                (session.confirmation.failure, session.confirmation.asked_about) =
+                    (failure, self.rules);
+            }
             (Some((_, reply)), None) => sink.output.push(&reply),
             (Some(_), Some(_)) => sink.fail(NOT_SPREAD),
         }

@@ -56,6 +56,8 @@ pub(super) fn log_in(
         (access.log_in(password, session.address.ip()).or_else(anonymous), None)
     } else {
         let named = find_user(name, shared, |user| user.accepts(password))?;
+        // They may have changed since this request began.
+        session.require_current_rules(shared)?;
         (named.is_some().then(Login::without_password), named)
     };
     if login.is_none() {

@@ -246,9 +246,10 @@ impl Session {
 
     fn execute(&mut self, args: Args, sink: &mut Sink) -> Flow {
         self.note_admission(&sink.dispatch.shared);
-        let outcome = match self.user.is_some().then(|| self.authorize(args, sink.dispatch)) {
-            None | Some(Ok(Flow::Continue)) => self.dispatch(args, sink),
-            Some(refused) => refused,
+        let outcome = match self.user.is_some().then(|| self.authorize(args, sink)) {
+            None | Some(Ok(None)) => self.dispatch(args, sink),
+            Some(Ok(Some(flow))) => Ok(flow),
+            Some(Err(failure)) => Err(failure),
         };
         let flow = outcome.unwrap_or_else(|failure| self.refuse(args, failure, sink));
         if self.is_tracking() && flow != Flow::Postpone {
