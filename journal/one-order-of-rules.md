@@ -41,7 +41,7 @@ On four crowded cores, a named user's `GET` took 457 µs at a node and the defau
 - A named user's login, and each batch of its stale reads, denials or commands such as `SCAN` and `INFO`, waits for one more round. So does any login with a password at a gateway.
 - Those are refused while the node is loading, or hears no majority. The configured passwords work at a node as before.
 - A gateway asks one node. If that one hangs, its logins wait until the link times out: 3.1 s in a test, with no error.
-- An edit is refused without a Raft leader, without most members, at a site that does not sell, and if its client has closed its side of the connection.
+- An edit is refused without a Raft leader, without most members, at a site that does not sell, if its client has closed its side of the connection, and if a later one has overtaken it.
 - For a moment after each edit, named users' requests and function calls wait for a second round. At a node that gets no maps they are refused.
 - Until every node runs this version, nothing is stamped, and a node that is cut off refuses named users as before.
 
@@ -77,6 +77,7 @@ The question has no connection, and we first gave it the highest connection numb
 
 - An abandoned edit whose close is lost can still apply last, if it arrives after the later one, or less than 500 ms before. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail. A frozen machine receives nothing, so for it the edit arrives when it wakes.
 - A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
+- An event of a key can reach a subscriber by a right that is committed, but that most members have yet to hear of, if it comes between the courier's answer and the delivery.
 - A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.
 
 ### The rest has no fix
@@ -87,4 +88,4 @@ The 500 ms are a choice. With less, concurrent edits of one user would get error
 
 ## Tests
 
-`tests/gateway/one_order.rs` edits a user and a library through pauses, kills and cuts of nodes and a gateway. It checks the edits, logins and calls for one order, and fails on 0.8.0. So does each test in `tests/gateway/edits.rs`, which also has the one that is expected to fail.
+`chaos --edits` changes a user and a library under every kind of fault. It checks the edits, logins, calls and messages for one order, at every node and gateway. `tests/gateway/one_order.rs` runs the same clients through pauses, kills and cuts, and fails on 0.8.0. So does each older test in `tests/gateway/edits.rs`. The checker's own tests show it eight broken histories, and it has [found a bug](bugs/new-login-goes-by-unconfirmed-rules.md).

@@ -501,6 +501,8 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 |---|---|---|
 | `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit`, an expected failure | With the fix, each of its ten rounds waited until the node gave up on the rules. Any error passed, a timeout too. | The cut ends 200 ms after the messages. It demands a close with no message. |
 | `a_removed_node_takes_no_password_that_it_cannot_check`, an expected failure | It read a reply to the login, where the fix closes the connection. | It demands that close, for `AUTH` and `HELLO`. A connection that logged in earlier still gets no data. |
+| `edits_logins_and_calls_have_one_order_through_faults` | Its clients and checker moved into `chaos`. | The same faults, timeouts and clients, and a subscriber at each process. The checker also counts a denial as a sign of a newer version. |
+| `a_restore_needs_an_admin_or_is_logged`, an expected failure | Any error passed, and any line of the audit. | `a_restore_is_logged` demands success and that very line. |
 
 ## Three tests that are strict again
 

@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use braidstream_chaos::edits::{Outcome, edit_through};
+use braidstream_chaos::lab::network::Plane;
 use braidstream_local::Signal;
 use braidstream_peer::Trouble;
 use braidstream_rig::{Rig, Setup, until};
@@ -52,4 +53,20 @@ fn edits_logins_and_calls_have_one_order_through_faults() {
         }
     });
     outcome.unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
+}
+
+/// The leader then has each edit long before most members do.
+#[test]
+fn no_request_goes_by_an_edit_that_only_the_leader_has() {
+    let mut rig = Setup::nodes(3).partitions(8).shim_and_proxies().start();
+    let leader = rig.settle().raft_leader.unwrap();
+    let delay = Trouble::Delay(Duration::from_millis(15));
+    rig.network.trouble(delay, |it| it.plane == Plane::Control);
+    let nodes = [rig.addresses(), vec![rig.address(leader); 5]].concat();
+    let outcome = edit_through((&nodes, &[]), 0, |[_, user]| {
+        for count in 1..=60 {
+            until("edits go on", || user.count(Outcome::Confirmed) >= count);
+        }
+    });
+    outcome.unwrap();
 }
