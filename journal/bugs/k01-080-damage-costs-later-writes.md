@@ -37,7 +37,7 @@ Rank 1, after several faults. Partly fixed. A known issue of 0.8.0, found by a d
 - The gap's own writes, which is [a limit](../bad-blocks.md#why-they-cannot-be-kept). A gap is a whole frame or record. If a stale copy has them, the election keeps either those or the later ones, whichever are more.
 - A copy that has begun to catch up gives up its salvage, which fits only the log that it was made for. If its source is then lost for good, so are the writes that it had yet to get. That takes the damage, and the loss of both other copies within the repair. `a_repair_that_is_cut_short_costs_none_of_the_salvage` is expected to fail. To fix it, the copy would have to keep the old files until it has caught up, and salvage again from its new end.
 - A copy whose manifest or whole checkpoint file is gone has nothing to read on from.
-- If the gap is within a snapshot, the chunks before it are lost too. So is a whole snapshot that arrived as a file, after a bad layer.
+- If the gap is within a snapshot, the chunks before it are lost too (`a_gap_within_a_snapshot_costs_only_its_own_chunks` is expected to fail). So is a whole snapshot that arrived as a file, after a bad layer.
 - If the copy's new log goes bad too while it waits, and the old one has been set aside, the old one is not read.
 
 A tester found [three more ways](new-salvage-leaves-out-parts-of-the-log.md), which are fixed.

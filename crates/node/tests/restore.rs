@@ -1,11 +1,12 @@
 //! A durable table beside a journal that does not match it.
 
+use std::cell::RefCell;
 use std::io::{self, ErrorKind};
 
-use braidstream_node::{Application, Call, Restored, Spools, Table, TableSnapshot};
+use braidstream_node::{Application, Call, Restored, Salvager, Spools, Table, TableSnapshot};
 use braidstream_replication::journal::{Entry, Replay};
 use braidstream_replication::wire::{Data, Record};
-use braidstream_replication::{Branch, History, HistoryId, PartitionId, Seqno};
+use braidstream_replication::{Branch, History, HistoryId, PartitionId, Salvaged, Seqno};
 
 const BRANCH: HistoryId = HistoryId { epoch: 1, tag: 1 };
 
@@ -71,11 +72,31 @@ impl Table for Seqnos {
     }
 
     fn absorb(&mut self, _: &[u8]) -> io::Result<()> {
-        unreachable!()
+        Ok(())
+    }
+
+    fn salvager(&self, _: &[Vec<u8>]) -> Option<Box<dyn Salvager>> {
+        Some(Box::new(Chunks))
     }
 
     fn opened_at(&self) -> Seqno {
         self.opened_at
+    }
+}
+
+thread_local!(static SALVAGED_CHUNKS: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+
+struct Chunks;
+
+impl Salvager for Chunks {
+    fn take(&mut self, next: Salvaged) {
+        if let Salvaged::Chunk(_, chunk) = next {
+            SALVAGED_CHUNKS.with_borrow_mut(|all| all.extend(chunk));
+        }
+    }
+
+    fn finish(self: Box<Self>, _: Seqno) -> Vec<Vec<u8>> {
+        Vec::new()
     }
 }
 
@@ -120,4 +141,27 @@ fn a_table_that_cannot_be_opened_fails_the_load_and_spares_the_journal() {
     let restored = restore(None);
     assert!(restored.is_consistent());
     assert_eq!(restored.finish().err().unwrap().kind(), ErrorKind::PermissionDenied);
+}
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_gap_within_a_snapshot_costs_only_its_own_chunks() {
+    let history = History(vec![Branch { id: BRANCH, first: 1 }]);
+    let snapshot = [
+        Data::SnapshotStart { since: 12, to: 20, history },
+        Data::SnapshotChunk(b"a"),
+        Data::SnapshotChunk(b"c"),
+        Data::SnapshotEnd,
+    ];
+    let [start, first, last, end] = snapshot.map(|data| {
+        let mut bytes = Vec::new();
+        Entry::Data(data).put(&mut bytes);
+        bytes
+    });
+    let mut restored = restore(Some(12));
+    [start, first].iter().for_each(|entry| restored.replay(entry).unwrap());
+    [None, Some(&last[..]), Some(&end)].into_iter().for_each(|entry| restored.salvage(entry));
+    let chunks = SALVAGED_CHUNKS.take();
+    assert!(chunks.ends_with(b"c"));
+    assert_eq!(chunks, b"ac", "known bug: those before the gap went with their snapshot");
 }
