@@ -1,4 +1,4 @@
-# Tests that were changed for 0.6.0
+# Tests that were changed, from 0.6.0 on
 
 A fault test's limits, timing, workload and seed must stay. A wrong test may be replaced only by one as strict, which someone else checks.
 A model that wrote none of these changes checked them by reading, and ran nothing.
@@ -469,7 +469,7 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 
 ## A sharded subscriber's close
 
-`a_node_that_no_gateway_has_reached…` pinged the sharded subscriber as soon as the plain one was closed. In one run of CI the node closed both, 4 ms apart, and answered that ping in between. It now waits for the message or the close, and silence still fails it.
+`a_node_that_no_gateway_has_reached…` pinged the sharded subscriber as soon as the plain one was closed. In one run of CI the node closed both, 4 ms apart, and answered that ping in between. It now waits for the message or the close, and silence still fails it. A second model found it **looser**, since the close may now take 60 s.
 
 ## Stops and new sites
 
@@ -494,6 +494,9 @@ A second model has read these. **`a_stalled_pipeline…` is looser**: on a slow 
 | A `promote` that finds its site selling counts as the operator's last word. | Stricter. It had hidden [a double sale](bugs/new-last-promotion-is-outranked.md). |
 | The new step that ends a site's blindness does not count as opening that site. | It opens nothing. As an opening it made the checks forget a recovery just before it (seed 19815). |
 | The operator knows the advice about a third site, and promotes. | Seed 11313 failed since the operator could not read that error. The advice must still lead to one seller. |
+
+A second model has read these. It found the first stricter, and the second justified. **The third is looser**, since that advice now passes as a way out.
+It also found the test of a near standby's expiries looser than the expected failure that it replaced. That now demands 300 exact expiries again, with the old upper bound, but passes over readings that took over 20 ms.
 `a_copy_supplies_a_hash_of_25_mib` was an expected failure. An excerpt now comes in pages, so it counts the 100 rows in those.
 ## Old rules at subscribers and removed nodes
 

@@ -111,7 +111,7 @@ Letting batches take such flows brought them back, but showed no gain in one pai
 
 ## A second reading of the slabs
 
-Another model read the unsafe code, and found no use after free, double free or race. No sanitizer has checked it, since slabs are off under one. It found two leaks:
+Another model read the unsafe code, and found no use after free, double free or race. [The sanitizers](unsafe-code.md#under-addresssanitizer) found none either. It found two leaks:
 
 - A contained panic while an item is written loses its block, which pins that slab. That is now fixed: see `a_panic_while_an_item_is_written_frees_its_block`.
 - After a flush, each idle worker can hold 32 slabs, about 20 MiB, outside the tables' count.

@@ -36,5 +36,7 @@ That also needs `CFLAGS=-UMI_MALLOC_OVERRIDE`, since the sanitizer crashes at it
 then instruments Lua, and turns off the recycling of blocks, which hides a use after free. `fuzz/requests` runs [the seeded tests](seeded-checks.md) in this way.
 
 It reported no bad access and no leak in 68 tests. One of them failed: `depth_is_bounded` met the time limit before the
-limit on depth, at the sanitizer's speed. Miri and ThreadSanitizer were not run, so aliasing and memory order are checked
-only by reading.
+limit on depth, at the sanitizer's speed.
+
+That build has no slabs. For one run at `545fdb96` we switched them on, and poisoned each block while it was free. All 334 tests passed, with no report.
+The five tests of `slabs.rs` and `raw.rs` also ran under ThreadSanitizer. Its seven reports were all in the standard library's threads and channels, which were not instrumented. Miri was not at hand, so aliasing is checked only by reading.

@@ -154,7 +154,7 @@ fn pending_jobs_keep_their_age_whatever_the_standbys_clock_shows() {
 
 /// By how much each of some holds ends later at a standby whose clock leads. To the follower, that
 /// lead is the same as a delay on the way there.
-fn moves_of_expiries(lead_ms: i64) -> Vec<i64> {
+fn moves_of_expiries(lead_ms: i64, is_enough: impl Fn(&[i64]) -> bool) -> Vec<i64> {
     let mut standby = setup(1).shim().open();
     standby.turn(0, Knob::WallMicros, lead_ms * 1_000).unwrap();
     standby.start_all();
@@ -173,20 +173,27 @@ fn moves_of_expiries(lead_ms: i64) -> Vec<i64> {
             [stale(&standby, &line), source.say(&line)].map(|it| it.parse::<i64>().unwrap());
         copy - original
     };
-    (0..100).map(|it| format!("hold{it}")).map(moved).collect()
+    let mut moves = Vec::new();
+    until("enough have arrived", || {
+        moves.extend(
+            (0..20).map(|it| format!("hold{}", moves.len() + it)).map(moved).collect::<Vec<_>>(),
+        );
+        is_enough(&moves)
+    });
+    assert!(moves.iter().all(|it| (0..10_000).contains(it)), "{moves:?}");
+    moves
 }
 
 #[test]
 fn a_near_standby_has_the_same_expiry_to_the_millisecond() {
-    let moves = moves_of_expiries(5);
     // A busy machine can delay a reading, as a long link would.
-    assert!(moves.contains(&0) && moves.iter().all(|&it| it == 0 || it > 20), "{moves:?}");
+    let moves = moves_of_expiries(5, |moves| moves.iter().filter(|&&it| it == 0).count() >= 300);
+    assert!(moves.iter().all(|&it| it == 0 || it > 20), "{moves:?}");
 }
 
 #[test]
 #[should_panic(expected = "known bug:")]
 fn a_far_standby_has_the_same_expiry_to_the_millisecond() {
-    let moves = moves_of_expiries(35);
-    assert!(moves.iter().all(|it| (0..10_000).contains(it)), "{moves:?}");
+    let moves = moves_of_expiries(35, |moves| moves.len() >= 100);
     assert!(moves.contains(&0), "known bug: a far standby's expiry is off by the link's delay");
 }
