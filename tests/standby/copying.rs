@@ -174,12 +174,10 @@ fn moves_of_expiries(lead_ms: i64, is_enough: impl Fn(&[i64]) -> bool) -> Vec<i6
         copy - original
     };
     let mut moves = Vec::new();
-    until("enough have arrived", || {
-        moves.extend(
-            (0..20).map(|it| format!("hold{}", moves.len() + it)).map(moved).collect::<Vec<_>>(),
-        );
-        is_enough(&moves)
-    });
+    while !is_enough(&moves) {
+        assert!(moves.len() < 1_000, "{moves:?}");
+        moves.push(moved(format!("hold{}", moves.len())));
+    }
     assert!(moves.iter().all(|it| (0..10_000).contains(it)), "{moves:?}");
     moves
 }
