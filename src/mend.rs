@@ -13,6 +13,7 @@ use crate::terminal::print;
 use crate::waiting::{POLL_INTERVAL, await_leader};
 
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(10);
+const FIRST_VERSION_WITH_PAGES: u32 = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -87,6 +88,11 @@ fn ensure_was_heard(before: &ClusterStatus, node: &NodeStatus) -> Result<()> {
          or stop it if it never will",
         node.id
     );
+    ensure!(
+        node.knows_cluster_version(FIRST_VERSION_WITH_PAGES),
+        "node {} may have them, but runs an earlier release. Upgrade it, and run this again",
+        node.id
+    );
     Ok(())
 }
 
@@ -159,6 +165,17 @@ fn mend(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_of_an_earlier_release_was_not_heard() {
+        let was_heard = |version| {
+            let (state, cluster_version) = (NodeState::Up, Some(version));
+            let node = NodeStatus { state, cluster_version, ..NodeStatus::default() };
+            let before = ClusterStatus { nodes: vec![node.clone()], ..ClusterStatus::default() };
+            ensure_was_heard(&before, &node).is_ok()
+        };
+        assert_eq!([3, 4].map(was_heard), [false, true]);
+    }
 
     #[test]
     fn a_node_that_was_loading_or_has_restarted_was_not_heard() {

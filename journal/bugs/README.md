@@ -11,7 +11,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Losses and wrong answers
 
-- After bad sectors in the only current log, a forced election loses later writes too if a stale copy has more writes in all, if a repair from a peer was cut short, or if the damage is within a catch-up. [More](k01-080-damage-costs-later-writes.md)
+- After bad sectors in the only current log, a forced election loses later writes too if a stale copy wins, if a repair from a peer was cut short, or if the damage is within a catch-up. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
 - An abandoned change of users can undo a later one, if the network delays it and loses its close. No fix exists. [More](../one-order-of-rules.md#what-is-left)
 - A switchover moves a key's `PEXPIRETIME` by the link's delay, if that is over 20 ms. [More](k07-080-switchover-moves-expiries.md)

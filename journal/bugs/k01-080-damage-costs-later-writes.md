@@ -8,7 +8,7 @@ Rank 1, after several faults. Partly fixed. A known issue of 0.8.0, found by a d
 
 - If the copy is elected by force, it logs them with its branch record, in one frame. The epoch is established only at the last of them. Until then nothing is answered, no peer is proven or in step, and so no handover or election can leave a part behind.
 - It takes no stream before that frame is synced. Otherwise a peer with a part would outrank it after a crash.
-- A forced election prefers it to a stale copy with a longer unbroken log, if it has more committed changes than that has records.
+- A forced election prefers it to a stale copy with a longer unbroken log, if it has more committed changes than that has records, and has not lost its checkpoints.
 - A layer without a run is read past its bad records in the same way. An empty copy that stands in for unreadable layers salvages all that follows them.
 
 | Option | Verdict |

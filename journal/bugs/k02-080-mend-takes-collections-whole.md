@@ -22,6 +22,6 @@ We first had a collection's rows doubted wherever one of the copy's bad blocks s
 
 **What is left.** A collection is given up if no copy has some row of it, or its head. It is also given up if only a copy that has lost the head has some row, and that copy has the key in an older run too.
 
-**Formats.** `mend` needs the same release at the command and at the nodes that it asks.
+**Formats.** `mend` needs the same release at the command and at the nodes that it asks. It gives up no key while an earlier release runs on another copy.
 
 **Tests.** `two_copies_mend_each_other_within_one_hash`, `a_copy_supplies_a_hash_of_25_mib`, and `a_collection_is_put_together_from_copies_that_each_lack_some_of_it`.

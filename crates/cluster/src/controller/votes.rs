@@ -134,7 +134,10 @@ pub(super) fn best_salvage(
     let last_break = Lineage::last_break(&partition.assignment);
     // Seqnos from before a break may belong to writes that were given up.
     let is_comparable = |it: &Position| it.branch_epoch >= last_break || longest.0 < last_break;
+    // One that has lost its checkpoints has only recent keys, however often it has written them.
+    let has_old_keys = |it: &Position| it.branch_epoch > 0 || longest.1 <= 1;
     let kept = |it: &Position| it.committed.1 + it.salvaged;
-    let salvaging = answers.iter().filter(|(_, it)| it.salvaged > 0 && is_comparable(it));
+    let salvaging =
+        answers.iter().filter(|(_, it)| it.salvaged > 0 && is_comparable(it) && has_old_keys(it));
     salvaging.copied().max_by_key(|(_, it)| kept(it)).filter(|(_, it)| kept(it) > longest.1)
 }

@@ -222,12 +222,15 @@ fn an_empty_and_a_damaged_copy_wait_for_the_operator() {
 
 #[test]
 fn a_forced_election_goes_to_the_copy_that_keeps_the_most_writes() {
-    for (more, winner) in [(0, 2), (1, 1)] {
-        let mut world = with_node_2_behind(3);
+    for (left, more, winner) in [(1, 0, 2), (1, 1, 1), (0, 100, 2)] {
+        let mut world = World::running(3, 1);
+        world.run(500);
+        world.stalled.insert(2);
+        world.run(500);
         wipe(&mut world, 0);
         let stale = world.node(2).disk[&0].log.len() as u64;
         let copy = world.node(1).disk.get_mut(&0).unwrap();
-        copy.log.truncate(1);
+        copy.log.truncate(left);
         (copy.damaged, copy.committed, copy.salvaged) = (true, 0, stale + more);
         world.start(1);
         assert_waits(&mut world, WaitReason::CopiesLost, &[0, 1]);

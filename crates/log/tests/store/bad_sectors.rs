@@ -288,7 +288,7 @@ fn three_damaged_copies_lose_only_what_none_of_them_can_supply() {
 fn a_collection_is_put_together_from_copies_that_each_lack_some_of_it() {
     let (stored, mut joined, mut lossless) = (store(), 0, 0);
     let sound = open(&stored.disk.fork());
-    for seed in 0..SPOILT_DISKS / 4 {
+    for seed in 0..SPOILT_DISKS / 2 {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
         let key = key(50 + 97 * random.random_range(0..KEYS / 97));
         let mut blocks = Vec::new();
@@ -306,7 +306,7 @@ fn a_collection_is_put_together_from_copies_that_each_lack_some_of_it() {
         let (keys, is_lossless) = join(&stored, disks, seed);
         (joined, lossless) = (joined + keys, lossless + u64::from(is_lossless));
     }
-    assert!(joined > 0 && lossless > 0, "{joined} keys were joined, {lossless} lost nothing");
+    assert!(joined > 10 && lossless > 10, "{joined} keys were joined, {lossless} lost nothing");
 }
 
 #[test]
