@@ -205,6 +205,20 @@ impl Flows {
         push(&mut ring.flows[slot], id);
     }
 
+    /// A flow whose requests were refused stays in line until its turn. Among new connections that is
+    /// the worst place, and the next one with its number would inherit it.
+    pub fn release_emptied_newcomers(&mut self) {
+        let (Ring { slots, flows: lines }, mut emptied) =
+            (&mut self.rings[Lane::New as usize], Vec::new());
+        slots.retain(|&slot| {
+            let is_empty = |id: &FlowId| self.flows[*id].requests.is_empty();
+            emptied.extend(lines[slot].iter().copied().filter(is_empty));
+            lines[slot].retain(|id| !is_empty(id));
+            !lines[slot].is_empty()
+        });
+        emptied.into_iter().for_each(|id| self.requeue(id, Lane::New));
+    }
+
     /// Keeps the flow until that slot is unblocked.
     pub fn block(&mut self, id: FlowId, slot: usize) {
         self.blocked.entry(slot).or_default().push(id);
@@ -272,8 +286,8 @@ mod tests {
     use super::*;
     use crate::Ticket;
 
-    /// The order in which requests, given as connection and partition, have their turns.
-    fn served(requests: &[(u32, PartitionId)]) -> Vec<(u32, PartitionId)> {
+    /// Each is given as its connection and partition.
+    fn arrive(flows: &mut Flows, requests: &[(u32, PartitionId)], lane: Lane) {
         let mut batch = RequestBatch::default();
         for (sequence, &(connection, partition)) in (0..).zip(requests) {
             let ticket = Ticket { thread: 0, connection, sequence };
@@ -288,11 +302,17 @@ mod tests {
             };
             batch.push(request, &[]);
         }
-        let (batch, mut flows, mut order) = (Arc::new(batch), Flows::new(4, 1), Vec::new());
+        let batch = Arc::new(batch);
         for index in 0..batch.len() {
-            flows.add(Queued::new(Arc::clone(&batch), index), || Lane::Quick);
+            flows.add(Queued::new(Arc::clone(&batch), index), || lane);
         }
-        flows.release_through(batch.round, |_| Lane::Quick);
+        flows.release_through(batch.round, |_| lane);
+    }
+
+    /// The order in which these requests have their turns.
+    fn served(requests: &[(u32, PartitionId)]) -> Vec<(u32, PartitionId)> {
+        let (mut flows, mut order) = (Flows::new(4, 1), Vec::new());
+        arrive(&mut flows, requests, Lane::Quick);
         while let Some(id) = flows.pop(Lane::Quick) {
             let request = flows[id].requests.pop_front().unwrap().request();
             order.push((request.ticket.connection, request.partition));
@@ -306,6 +326,17 @@ mod tests {
     fn a_pipeline_is_served_in_the_order_that_its_replies_must_leave_in() {
         let pipeline = [0, 0, 0, 1, 2, 0, 3].map(|partition| (0, partition));
         assert_eq!(served(&pipeline), pipeline);
+    }
+
+    #[test]
+    fn a_newcomer_does_not_inherit_the_place_of_a_connection_that_was_refused() {
+        let mut flows = Flows::new(4, 1);
+        arrive(&mut flows, &[(7, 0), (8, 1)], Lane::New);
+        flows[0].requests.clear();
+        flows.release_emptied_newcomers();
+        arrive(&mut flows, &[(9, 2), (7, 3)], Lane::New);
+        let ids = Vec::from_iter(std::iter::from_fn(|| flows.pop(Lane::New)));
+        assert_eq!(Vec::from_iter(ids.into_iter().map(|id| flows[id].client.1)), [7, 9, 8]);
     }
 
     #[test]

@@ -195,6 +195,7 @@ impl<T: Table> Shard<T> {
         // What followed a refused request may need no round, and the round may never be answered.
         if has_refused {
             self.release_through(Round::MAX);
+            self.flows.release_emptied_newcomers();
         }
         self.flows.unblock_all(|client| self.lanes.lane_of(client));
     }
