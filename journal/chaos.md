@@ -405,3 +405,18 @@ cases only, and `chaos check` counts each:
 
 The file takes about 15 bytes a request, and `testing/chaos/src/history.rs` describes its format.
 Older files are still checked, for what they hold: they have no charts, and those of release 0.1.0 lack their holds' times.
+
+## Through gateways
+
+`--gateway` starts two gateways as processes, and stops and pauses them in turn while the nodes fail. Their clients need no search for an order. Each kind knows what its replies may be, and takes a request whose connection closed in a stop for not applied.
+
+Four bugs were planted in the real program, one at a time, and run with 3 kills.
+
+| Planted bug | What the clients said |
+|---|---|
+| `EXEC` ignores its watch | A ticket was sold twice |
+| A stop drops its replies | A counter was ahead |
+| `BLPOP` says nil at its first look | It gave nil while a job was waiting |
+| A gateway drops invalidations | A key stayed in a cache |
+
+The last one passed at first. The client waited for its invalidation, and the next stop or pause emptied every cache in time. Half of the clients now write the key themselves, and must be told before the reply.
