@@ -36,12 +36,18 @@ impl WaitQueues {
         contested.any(|need| is_behind(need) && need.supply(txn) > 0)
     }
 
-    /// Whether there is something to take, which the waiter's gateway must first be shown.
+    /// Whether there is something to take, which the waiter's gateway must first be shown. `needs` are
+    /// in the command's order.
     pub fn has_news(waiter: &Waiter, needs: &[Need], txn: &mut Txn) -> bool {
         if !waiter.has_looked() {
             return false;
         }
-        let supplied = Vec::from_iter(needs.iter().filter(|it| it.takes() && it.supply(txn) > 0));
+        let mut supplied =
+            Vec::from_iter(needs.iter().filter(|it| it.takes() && it.supply(txn) > 0));
+        // A pop takes only from the first of them.
+        if supplied.first().is_some_and(|it| matches!(it.want, Want::Element(_))) {
+            supplied.truncate(1);
+        }
         waiter.lines.lock().only_looks(waiter.number, &supplied)
     }
 

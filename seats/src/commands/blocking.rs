@@ -90,7 +90,7 @@ pub(super) fn attempt(call: &mut Call, number: u64, command: &Command, words: Ar
         None => Vec::new(),
     };
     let needs = Need::distinct(named.clone());
-    let outcome = serve(call, &waiter, &needs, |call| call.run(command.spec, stored));
+    let outcome = serve(call, &waiter, &named, |call| call.run(command.spec, stored));
     if matches!(outcome, Ok(false)) {
         call.out.truncate(call.reply_start);
         call.out.push(STILL_WAITING);

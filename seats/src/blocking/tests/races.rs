@@ -99,3 +99,19 @@ fn a_gateways_waiter_does_not_starve_beside_a_list_that_turns_over() {
     assert!(takes_after_turnovers(&[1, 1, 1]));
     assert!(!takes_after_turnovers(&[1, 1, 0, 1]), "a list that runs empty is no such list");
 }
+
+#[test]
+fn a_gateways_waiter_takes_from_its_first_key_though_its_second_turns_over() {
+    let mut world = World::default();
+    KEYS.into_iter().for_each(|key| world.push(key, 1));
+    world.block(&KEYS);
+    let (number, program) = world.sent.lock().remove(0);
+    let waiter = world.clients[&number].waiter.clone();
+    waiter.set_terms(Terms { is_last: false, only_looks: true });
+    assert_eq!(world.evaluate(&program).0, crate::blocking::READY);
+    let (_, change) = world.command(&format!("DEL {}", KEYS[1]));
+    world.commit(&change);
+    world.push(KEYS[1], 1);
+    waiter.set_terms(Terms::default());
+    assert_eq!(popped(&world.evaluate(&program).0), Some((KEYS[0].into(), 0)));
+}
