@@ -14,4 +14,4 @@ A lost site is deployed anew at its old addresses. A gateway that lists both sit
 
 **Tests.** `a_gateway_that_reaches_only_an_empty_site_sells_nothing_there` and `a_gateway_that_reaches_only_a_new_site_with_a_key_sells_no_seat_again`, which were expected to fail before. `a_gateway_starts_though_it_lists_a_removed_node` shows the other side.
 
-**Cost.** A gateway of a single site does not start while `--node` has a silent address that was never the cluster's, such as a misspelt one. It says which. The map has only the control addresses of the last 64 members that left, so a former member counts only if its ports were the usual 400 apart. A new site still sells to clients that are given only its addresses.
+**Cost.** A gateway of a single site does not start while `--node` has a silent address that was never the cluster's, such as a misspelt one, or a second address of a node that is down. It says which. To excuse as many silent seeds as there are dead members would also excuse the other site. The map has only the control addresses of the last 64 members that left, so a former member counts only if its ports were the usual 400 apart. A new site still sells to clients that are given only its addresses.

@@ -13,3 +13,4 @@ Rank 3. Fixed. `a_crowd_of_new_costly_connections_does_not_delay_a_newcomer` sho
 **Cost.** Such a sweep goes through the new connections once more.
 
 **The test's other failures** are its own. A newcomer waits for up to two scripts of 50 ms of CPU, and on such cores those take 250 to 400 ms.
+`endless_scripts_on_all_partitions` passed 3 runs of 3 with five busy loops on each core. With thirteen, its on-sale is more than the nodes can carry, and `status` rightly calls them overloaded.

@@ -311,6 +311,26 @@ fn a_stop_does_not_take_the_start_of_redis_pys_first_pipeline_for_a_lone_request
 }
 
 #[test]
+fn a_stop_does_not_refuse_a_connection_that_redis_py_keeps_for_longer_than_a_pause() {
+    let node = Node::start();
+    node.set_paused(true);
+    let mut client = redis_py_that_has_begun_a_pipeline(&node);
+    node.wait_for(|counters| counters.requests_in_flight > 0);
+    let stopping = begin_stop(&node);
+    node.set_paused(false);
+    assert_eq!([client.receive(), client.receive()], ["1", "2"]);
+    let mut refusals = 0;
+    while client.0.call(&["SET", "page", &"x".repeat(10_000)]).is_ok() {
+        refusals += 1;
+        thread::sleep(Duration::from_millis(100));
+    }
+    // One at most for each 100 ms of the 5 s. The stop itself ends after 8 s.
+    assert!((1..=55).contains(&refusals), "{refusals} refusals");
+    drop(client);
+    stopping.join().unwrap();
+}
+
+#[test]
 fn a_stop_answers_what_is_behind_a_pop_that_it_was_too_late_to_withdraw() {
     let node = Node::start();
     let mut worker = node.connect();
