@@ -200,3 +200,22 @@ fn a_link_says_how_long_its_line_has_been_full() {
     cluster.settle();
     assert_eq!(cluster.link(0, 1).backlogged_for, 0);
 }
+
+#[test]
+fn a_snapshot_to_a_far_node_gets_a_larger_window() {
+    const DELAY: Millis = 48;
+    let settings = Settings { catch_up_window_bytes: 256 << 10, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(1, settings);
+    for key in 0..200 {
+        cluster.commit(0, &format!("k{key}={}", "v".repeat(10_000)));
+    }
+    cluster.run(1_000);
+    (cluster.node(0).uplink.bytes_per_milli, cluster.node(0).uplink.delay) = (1 << 20, DELAY);
+    cluster.node(2).disk.clear();
+    cluster.restart(2);
+    cluster.run_until(|it| it.count(0, 2, Message::SnapshotChunk) > 0);
+    let started = cluster.now;
+    cluster.run_until(|it| it.count(0, 2, Message::SnapshotEnd) > 0);
+    let bytes_per_round_trip = 2_000_000 * DELAY / (cluster.now - started);
+    assert!(bytes_per_round_trip > settings.catch_up_window_bytes / 2, "{bytes_per_round_trip}");
+}
