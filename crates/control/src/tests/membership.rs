@@ -148,6 +148,10 @@ fn one_of_two_voters_stays_until_its_replacement_runs() {
     cluster.on(1, async |control| control.rebalance(request, false).await).unwrap();
     sleep(A_WHILE);
     assert_eq!(cluster.control(1).raft_status().voters, [0, 1]);
+    // Now only the lack of a replacement keeps its vote.
+    give_copies(&cluster, &[1]);
+    sleep(A_WHILE);
+    assert_eq!(cluster.control(1).raft_status().voters, [0, 1]);
     cluster.start_all([2]);
     give_copies(&cluster, &[1, 2]);
     cluster.await_voters(&[1, 2]);
