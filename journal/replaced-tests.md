@@ -534,3 +534,7 @@ These were changed with [the fixes for an overload](bugs/new-overload-starves-th
 | `a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry`, an expected failure | Its node reports that its checkpoints are working. It also demands no verdict, and tries 20 s as well as 1 s. | Without that report it is the same node as in `a_slow_node_loses_its_actives_in_time…`, which demands the opposite. |
 | `keys_in_use_stay_while…`, `keys_in_use_go_too…` | From 13/16 of the limit they demand `Unused`, where they demanded `WithoutDeadlines`. Two cases at 12/16 keep the old demand. | Keeping actives' holds there stopped the writers. |
 `a_collection_is_put_together…` is new. It first asked that over 10 of its 50 seeds join a collection, which was a guess, and 7 do. For a while it asked for one. It now has 100 seeds, and asks for over 10 again.
+
+## Two mutations that went unnoticed
+
+`one_of_two_voters_stays…` now also takes the leaving voter's copies away, since those alone had kept its vote. A far link's snapshot window has a new test, `a_snapshot_to_a_far_node_gets_a_larger_window`. Each fails with its mutation.
