@@ -50,3 +50,20 @@ fn invalidate_where(routes: &[Route], is_lost: impl Fn(Option<NodeId>) -> bool) 
         lost.for_each(|(partition, _)| registry::invalidate_partition(partition));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::caching::{Custody, Tracker};
+
+    /// An old active mostly says so itself, which hides this rule from tests on real nodes.
+    #[test]
+    fn a_key_is_invalidated_when_its_partition_has_another_active() {
+        registry::configure(1, 1 << 30);
+        let tracker = Tracker::new(|| {});
+        tracker.track(b"moved", &Custody::default());
+        let route = |node| [Route { active: Some(node), history: 0 }];
+        invalidate_moved_keys(&route(0), &route(1));
+        assert!(tracker.take().is_some());
+    }
+}

@@ -142,3 +142,19 @@ impl Waits {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The node also checks what it has shown, so no test of both sides can see this one fail.
+    #[test]
+    fn only_a_wake_with_a_supply_from_its_own_node_lets_a_waiter_take() {
+        for (may_take, node, expected) in [(true, 1, true), (false, 1, false), (true, 2, false)] {
+            let (mut waits, waiter) = (Waits::default(), Waiter::next_number());
+            waits.places.insert(waiter, Place { node: 1, partition: None, may_take: false });
+            waits.wake(wire::Wake { waiter, may_take }, node);
+            assert_eq!(waits.places[&waiter].may_take, expected);
+        }
+    }
+}
