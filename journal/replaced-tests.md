@@ -515,7 +515,7 @@ It also found the test of a near standby's expiries looser than the expected fai
 | `a_watch_that_a_shortage_has_left_in_doubt…` | With no shortage, the same watch must stand. |
 | `a_stop_lets_an_open_transaction_end…` | After the buyer's close, the idler must still be served. So that close did not wait for the end of the second. |
 
-Three expected failures changed with their fixes. `scans_go_on_though_their_bookmarks_pass_the_bound` allows a second wave of rounds, and also tries twice the crowd. `a_scan_of_one_database_skips…in_memory` has a table that counts its databases' keys, as every real one does. `info_counts_the_keys_that_have_an_expiry` is still expected to fail, and no longer demands the field before it checks its value.
+Two expected failures changed with their fixes. `scans_go_on_though_their_bookmarks_pass_the_bound` is **looser**: it allows 60 rounds where it had 30, since scans that lose their bookmarks now come after the others. It also tries twice the crowd. `a_scan_of_one_database_skips…in_memory` has a table that counts its databases' keys, as every real one does.
 ## Overload and the balancer, made strict again
 
 | Test | What it had stopped catching | Now |

@@ -118,7 +118,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 ### Commands
 
 - After many large elements with names of over about 55 bytes are overwritten or deleted on disk, a listing can meet the limit on blocks, until a merge. [More](new-scan-loads-old-values.md)
-- `INFO` leaves out the count of keys with an expiry. [More](y51-info-miscounts-keys.md)
+- `INFO` does not count the keys that have an expiry, and shows `expires=-1`. [More](y51-info-miscounts-keys.md)
 
 ### Tests
 

@@ -79,5 +79,7 @@ fn a_nodes_info_counts_only_the_keys_of_database_0() {
         assert_eq!(client.call(line), "OK");
     }
     let info = || rig.wire(0).call("info keyspace");
-    braidstream_rig::until("it counts the seat alone", || info() == "# Keyspace\r\ndb0:keys=1\r\n");
+    braidstream_rig::until("it counts the seat alone", || {
+        info().starts_with("# Keyspace\r\ndb0:keys=1,")
+    });
 }

@@ -251,6 +251,6 @@ fn a_flush_deletes_a_collection_that_a_restore_left_unfinished() {
 fn info_counts_the_keys_that_have_an_expiry() {
     let node = Node::start();
     let said = node.connect().call("info keyspace");
-    assert!(said.contains("db0:keys=0"), "{said}");
+    assert!(said.contains(",expires="), "{said}");
     assert!(said.contains(",expires=0,"), "known bug: {said}");
 }

@@ -80,8 +80,8 @@ fn usual_sections(session: &Session, dispatch: &Dispatch) -> [(&'static str, Str
         usage.expired_keys,
         stats::attempted_writes(),
     );
-    // Nothing counts the keys that have an expiry, and a gateway has no counts at all.
-    let keys = format!("db0:keys={}", usage.keys);
+    // Keys with an expiry are not counted apart, but parsers expect the field. A gateway has no counts.
+    let keys = format!("db0:keys={},expires=-1,avg_ttl=0", usage.keys);
     [
         ("Server", server),
         ("Clients", clients),
