@@ -371,3 +371,29 @@ fn named_subscribers_get_every_message_in_order_while_the_users_change() {
         (0..200).for_each(|it| assert_eq!(subscriber.receive(), format!("message news {it}")));
     }
 }
+
+#[test]
+fn later_input_does_not_renew_an_edit_that_waits_in_a_paused_node() {
+    let mut rig = Rig::start(3);
+    let (leader, paused) = leader_and_other(&mut rig);
+    let (mut gone, mut admin) = (rig.wire(paused), rig.wire(leader));
+    assert_eq!(gone.call("ping"), "PONG");
+    rig.cluster.pause(paused).unwrap();
+    gone.send(SHOP);
+    sleep(Duration::from_millis(1500));
+    assert_eq!(admin.call("acl deluser shop"), "0");
+    gone.send("ping");
+    rig.cluster.resume(paused).unwrap();
+    let reply = gone.receive();
+    assert_eq!(admin.call("acl users"), "default", "{reply}");
+}
+
+#[test]
+fn a_pipeline_of_edits_that_takes_seconds_is_served() {
+    let mut rig = Setup::nodes(3).shim_and_proxies().start();
+    let (_, other) = leader_and_other(&mut rig);
+    rig.network.trouble(Trouble::Delay(Duration::from_millis(5)), |it| it.plane == Plane::Control);
+    let (mut admin, lines) = (rig.wire(other), (0..100).map(|it| format!("acl setuser u{it}\n")));
+    admin.0.send_raw(String::from_iter(lines).as_bytes()).unwrap();
+    (0..100).for_each(|it| assert_eq!(admin.receive(), "OK", "{it}"));
+}

@@ -391,7 +391,8 @@ impl Connection {
             if self.socket.as_ref().is_some_and(|socket| socket.hung_up || socket.ended) {
                 self.session.abandon_sweep();
             }
-            if self.session.is_sweeping() && !reply.starts_with(b"-") {
+            if (self.session.is_sweeping() || self.session.is_editing()) && !reply.starts_with(b"-")
+            {
                 self.arrivals.note_unblocked(dispatch.now);
             }
             let mut sink = Sink { dispatch, output: &mut self.output, connection };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,7 +18,7 @@ use crate::port::counters::Counters;
 use crate::port::hot_keys::KeySampler;
 use crate::port::limits::{
     BATCH_REQUESTS, KEPT_BUFFER_BYTES, MIN_ROUND_REQUESTS, NEGLIGIBLE_WAIT, RESERVE_SHARES,
-    THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES, THREAD_REQUESTS,
+    SWEEP_INTERVAL, THREAD_ADMIN_REQUESTS, THREAD_REQUEST_BYTES, THREAD_REQUESTS,
 };
 use crate::port::output::Output;
 use crate::port::partition_of;
@@ -47,6 +48,8 @@ pub(crate) struct Dispatch {
     pub keys: KeySampler,
     /// When this turn of the event loop began.
     pub now: Instant,
+    /// The last time in which the loop did not run, as in a pause.
+    stall: Option<Range<Instant>>,
     /// Where the next program is built.
     pub program: Vec<u8>,
     /// Of the blocked commands, each with its waiter's number.
@@ -75,6 +78,7 @@ impl Dispatch {
             counters: Counters::default(),
             keys: KeySampler::new(thread as u64, Instant::now()),
             now: Instant::now(),
+            stall: None,
             program: Vec::new(),
             timeouts: BTreeMap::new(),
             refused: Vec::new(),
@@ -87,6 +91,22 @@ impl Dispatch {
             request_bytes: 0,
             admin_requests: 0,
         }
+    }
+
+    /// An idle loop still has a turn for each sweep, so a longer gap is a stall.
+    #[inline]
+    pub fn begin_turn(&mut self) {
+        let last = mem::replace(&mut self.now, Instant::now());
+        if self.now - last > SWEEP_INTERVAL + SWEEP_INTERVAL / 4 {
+            self.stall = Some(last..self.now);
+        }
+    }
+
+    /// As [`Self::arrival`], but what is read just after a stall may have come at its start.
+    pub fn earliest_arrival(&self) -> Instant {
+        let read_at = self.arrival();
+        let stall = self.stall.as_ref().filter(|it| read_at < it.end + SWEEP_INTERVAL / 2);
+        stall.map_or(read_at, |it| it.start.min(read_at))
     }
 
     /// Whether any connection may start more requests.

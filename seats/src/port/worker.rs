@@ -182,7 +182,7 @@ impl EventLoop for Worker {
     }
 
     fn take_turn(&mut self) -> io::Result<ControlFlow<()>> {
-        self.dispatch.now = Instant::now();
+        self.dispatch.begin_turn();
         self.handle_events();
         self.handle_messages();
         self.give_turns();

@@ -43,7 +43,8 @@ pub(super) struct Batch {
     check: Arc<RulesCheck>,
     since: Instant,
     messages: Vec<u8>,
-    topics: Vec<Arc<Topic>>,
+    /// Each with where its message starts. One that matches many patterns is kept once.
+    topics: Vec<(usize, Arc<Topic>)>,
     /// The addresses of `topics`. Each new subscriber makes a new copy of its topic.
     versions: HashSet<usize>,
     topic_bytes: usize,
@@ -66,8 +67,12 @@ impl Batch {
         if self.topics.is_empty() {
             self.since = Instant::now();
         }
+        let (last, mut start) = (self.topics.last().map_or(0, |it| it.0), self.messages.len());
         message.put(&mut self.messages);
-        self.topics.push(topic.clone());
+        if self.messages[last..start] == self.messages[start..] {
+            self.messages.truncate(std::mem::replace(&mut start, last));
+        }
+        self.topics.push((start, topic.clone()));
         if self.versions.insert(Arc::as_ptr(topic).addr()) {
             self.topic_bytes += topic.name.len() + size_of_val(&topic.subscribers[..]);
         }
@@ -78,7 +83,9 @@ impl Batch {
     }
 
     pub fn deliveries(&self) -> impl Iterator<Item = (Message<'_>, &Topic, &Subscriber)> {
-        messages::read(&self.messages).zip(&self.topics).flat_map(|(message, topic)| {
+        self.topics.iter().flat_map(|(start, topic)| {
+            let message =
+                messages::read(&self.messages[*start..]).next().expect("it was put there");
             self.readers(topic).map(move |subscriber| (message, &**topic, subscriber))
         })
     }
@@ -91,8 +98,8 @@ impl Batch {
 
     fn give_up(&mut self, reason: &str) {
         let mut lost = std::mem::replace(self, Self::new(&self.check));
-        lost.topics.retain(|it| lost.versions.remove(&Arc::as_ptr(it).addr()));
-        let readers = lost.topics.iter().flat_map(|topic| lost.readers(topic));
+        lost.topics.retain(|(_, it)| lost.versions.remove(&Arc::as_ptr(it).addr()));
+        let readers = lost.topics.iter().flat_map(|(_, topic)| lost.readers(topic));
         close_subscribers(readers.map(|it| &*it.mailbox), reason);
     }
 }
@@ -203,8 +210,9 @@ mod tests {
     #[test]
     fn a_subscriber_whose_messages_outgrow_their_room_is_closed() {
         let ((topic, ..), mut unconfirmed) = (topic(), Unconfirmed::default());
-        for is_open in [true, false] {
-            unconfirmed.hold(message(&vec![0; MAX_BYTES / 2]), &topic);
+        // The same message for another topic takes no more room.
+        for (byte, is_open) in [(0, true), (0, true), (1, false)] {
+            unconfirmed.hold(message(&vec![byte; MAX_BYTES / 2]), &topic);
             assert_eq!(topic.subscribers[0].mailbox.take().is_some(), is_open);
         }
     }

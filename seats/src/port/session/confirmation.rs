@@ -34,6 +34,8 @@ pub(crate) struct Confirmation {
     pub request_end: u64,
     /// Of the rules, at its last `FUNCTION LIST`.
     pub(super) listed_revision: Option<u64>,
+    /// The date of its last edit, and when that was started.
+    pub(super) last_edit: Option<(Instant, Instant)>,
     /// How much input had been read when the last question was asked.
     asked_at: u64,
     failure: Option<String>,
@@ -198,6 +200,8 @@ impl Question {
     }
 
     pub fn go_on(self, answer: &[u8], session: &mut Session, sink: &mut Sink) {
+        // Another question would be a new request.
+        sink.dispatch.set_arrival(None);
         let rules = &sink.dispatch.shared.rules;
         let is_current =
             self.edit.as_ref().is_none_or(|(revision, _)| rules.revision() >= *revision)

@@ -1,7 +1,7 @@
 //! A connection's side of an edit of the users or the libraries (rule U1).
 
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use braidstream_cluster::Users;
 use braidstream_net::audit::Actor;
@@ -17,6 +17,10 @@ use crate::Database;
 use crate::acl::Grant;
 use crate::port::dispatch::Sink;
 use crate::resp::{ArgsBuf, write};
+
+/// A pipeline's edits do not age while those before them take up to this long each. Its client is
+/// being answered meanwhile, and one that had closed would reset the connection.
+const USUAL_EDIT_TIME: Duration = Duration::from_millis(250);
 
 /// What one command changes.
 pub(super) trait Change: Send + 'static {
@@ -47,19 +51,30 @@ struct Edit<C> {
 }
 
 impl Session {
+    /// The kernel dates only a socket's last bytes, and more may have followed the edit.
+    fn date_edit(&mut self, by_port: Instant) -> Instant {
+        let now = Instant::now();
+        let by_kernel = self.socket().upgrade().and_then(|it| now.checked_sub(silence(&it)));
+        let mut date = by_kernel.map_or(by_port, |it| it.min(by_port));
+        if let Some((earlier, started_at)) = self.confirmation.last_edit {
+            date = date.max(earlier + USUAL_EDIT_TIME.min(now - started_at));
+        }
+        self.confirmation.last_edit = Some((date, now));
+        date
+    }
+
     pub(super) fn edit(&mut self, change: impl Change, sink: &mut Sink) {
         let revision = Arc::<OnceLock<u64>>::default();
         let respond = Box::new(sink.defer_holding(change.bytes()));
         self.await_parts(Purpose::Edit(Revision(revision.clone())), 1, sink);
-        let (socket, dated) = (self.socket(), sink.dispatch.arrival());
-        let last_input = socket.upgrade().and_then(|it| Instant::now().checked_sub(silence(&it)));
+        let arrived_at = self.date_edit(sink.dispatch.earliest_arrival());
         sink.dispatch.shared.gateway.edit_users(Box::new(Edit {
             change,
             actor: self.actor(),
             created: self.account().map(|it| it.created),
             database: self.database,
-            socket,
-            arrived_at: last_input.map_or(dated, |it| it.min(dated)),
+            socket: self.socket(),
+            arrived_at,
             revision,
             respond,
         }));
@@ -69,6 +84,8 @@ impl Session {
 impl Revision {
     /// A change is confirmed only once most members have it, since a request asks only those.
     pub fn go_on(self, reply: Vec<u8>, session: &mut Session, sink: &mut Sink) {
+        // The question is new, however long ago its pipeline came.
+        sink.dispatch.set_arrival(None);
         match self.0.get() {
             Some(&revision) => Question::new(Some((revision, reply)), sink).ask(session, sink),
             None => sink.output.push(&reply),

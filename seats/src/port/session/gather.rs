@@ -115,6 +115,10 @@ impl Session {
         self.finish_if_gathered(sink);
     }
 
+    pub fn is_editing(&self) -> bool {
+        matches!(self.gather.as_deref(), Some(Gather { purpose: Purpose::Edit(_), .. }))
+    }
+
     pub fn is_sweeping(&self) -> bool {
         matches!(
             self.gather.as_deref(),
