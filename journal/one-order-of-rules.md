@@ -57,7 +57,7 @@ A client gives up, and a proxy or a cut swallows its close. Its edit lies in a p
 | Compare the record with the one that the process had when the edit came | It misses a user that was made and deleted, and a later edit that changed nothing, such as a rollback to the running code. |
 | **Chosen: the leader keeps the latest arrival for each user and for the libraries** | An edit is refused only if a later one of the same thing has really been ordered. |
 
-The port dates an edit by `TCP_INFO`. Only durations travel, so no two clocks are compared. The users share 61 dates by a hash, which bounds the state. A new leader starts from the time at which it applied the last edit.
+The port dates an edit by `TCP_INFO`, with [two corrections](bugs/new-edits-have-wrong-dates.md). Only durations travel, so no two clocks are compared. The users share 61 dates by a hash, which bounds the state. A new leader starts from the time at which it applied the last edit.
 Edits that arrive within 500 ms count as simultaneous. Turns reorder concurrent edits by a few milliseconds, and those must all succeed. An edit that would change nothing is never refused, so any number of servers may load the same library.
 
 ## Messages
@@ -75,7 +75,7 @@ The question has no connection, and we first gave it the highest connection numb
 
 ## What is left
 
-- An abandoned edit whose close is lost can still apply last, if it arrives after the later one, or less than 500 ms before. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail. A frozen machine receives nothing, so for it the edit arrives when it wakes.
+- An abandoned edit whose close is lost can still apply last, if it arrives after the later one, or less than 500 ms before. `an_edit_whose_clients_close_is_lost_never_follows_a_later_one` shows it, and is expected to fail. So can one with later input behind it, after a pause of under 1.25 s. A frozen machine receives nothing, so for it the edit arrives when it wakes.
 - A majority is of the members that count in the asker's map, as for the time. A node that is cut off just as the members change still counts the old ones. It would go by old rules only if most of those had missed both that change and the edit.
 - An event of a key can reach a subscriber by a right that is committed, but that most members have yet to hear of, if it comes between the courier's answer and the delivery.
 - A gateway of 0.8.0 stamps nothing, and keeps its old ways until it is upgraded.

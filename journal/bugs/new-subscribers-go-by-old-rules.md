@@ -12,4 +12,6 @@ After `ACL DELUSER` was confirmed, that user's subscriber at a node that lacked 
 
 **Cost.** A named user's message waits for one time round and one more round of the courier. The default user's do not wait. If 32 MiB are waiting, or no table confirms the rules for 10 s, those subscribers are closed. A gateway asks one node, so if that hangs its named subscribers wait for up to 3 s.
 
+The first version kept a message once for each pattern, so one of 1 MB closed the subscribers of 34 patterns. A tester (a model) found that.
+
 **Tests.** `a_deleted_user_gets_no_message_at_a_node_that_lacks_the_edit` and `a_subscriber_misses_no_event_of_a_key_that_it_was_just_allowed`, in `tests/gateway/edits.rs`. Both failed before.
