@@ -51,6 +51,17 @@ impl Cores {
     pub fn new(count: f64, idle_part: f64) -> Self {
         Self { milli: (count * 1e3) as u32, idle_permille: (idle_part * 1e3) as u16 }
     }
+
+    /// A node with this part of its cores idle has room to spare.
+    pub(crate) const AMPLE_IDLE: f64 = 0.25;
+
+    pub(crate) fn idle_part(self) -> f64 {
+        f64::from(self.idle_permille) / 1e3
+    }
+
+    pub(crate) fn are_ample(self) -> bool {
+        self.idle_part() >= Self::AMPLE_IDLE
+    }
 }
 
 fn is_zero(number: &u8) -> bool {

@@ -5,7 +5,7 @@ use std::fmt;
 use braidstream_replication::Millis;
 use serde::{Deserialize, Serialize};
 
-use crate::Delays;
+use crate::{Cores, Delays};
 
 /// Delays that are too long whatever the other nodes' are: the longest of a kind, and the median.
 const LONG_DELAY_MS: Millis = 250;
@@ -77,8 +77,9 @@ impl Delays {
         own.find(|&(_, ms)| ms >= LONG_DELAY_MS)
     }
 
-    pub(crate) fn overload(&self) -> Option<Overload> {
-        let is_heavy = self.requests >= HEAVY_LOAD_REQUESTS;
+    /// A short queue beside idle cores comes of the host or the network, and less load would not end it.
+    pub(crate) fn overload(&self, cores: Option<Cores>) -> Option<Overload> {
+        let is_heavy = self.requests >= HEAVY_LOAD_REQUESTS && !cores.is_some_and(Cores::are_ample);
         let limit = if is_heavy { STANDING_QUEUE_MS } else { LONG_QUEUE_MS };
         let queue = (self.queue_ms >= limit).then_some((SlowCause::Tables, self.queue_ms));
         let (cause, delay_ms) = self.longest_own().or(queue)?;
@@ -92,12 +93,17 @@ pub struct OverloadMeter {
     /// Rises while they are long, and falls while they are not.
     level_ms: Millis,
     latest: Option<Overload>,
+    cores: Option<Cores>,
 }
 
 impl OverloadMeter {
+    pub fn note_cores(&mut self, cores: Cores) {
+        self.cores = Some(cores);
+    }
+
     pub fn add(&mut self, delays: &Delays, elapsed: Millis) {
         // One long stall is not an overload.
-        let (elapsed, overload) = (elapsed.min(OVERLOAD_AFTER / 2), delays.overload());
+        let (elapsed, overload) = (elapsed.min(OVERLOAD_AFTER / 2), delays.overload(self.cores));
         self.level_ms = match overload {
             Some(_) => (self.level_ms + elapsed).min(2 * OVERLOAD_AFTER),
             None => self.level_ms.saturating_sub(elapsed),
@@ -137,9 +143,21 @@ mod tests {
     #[test]
     fn a_short_queue_is_an_overload_only_under_heavy_load() {
         let overload =
-            |queue_ms, requests| Delays { queue_ms, requests, ..Delays::default() }.overload();
+            |queue_ms, requests| Delays { queue_ms, requests, ..Delays::default() }.overload(None);
         assert!(overload(10, 15_000).is_some());
         assert_eq!((overload(10, 100), overload(2, 15_000)), (None, None));
+    }
+
+    #[test]
+    fn only_a_long_queue_is_an_overload_beside_idle_cores() {
+        let is_overloaded = |queue_ms, idle_part| {
+            let mut meter = OverloadMeter::default();
+            meter.note_cores(Cores::new(8.0, idle_part));
+            let delays = Delays { queue_ms, requests: 15_000, ..Delays::default() };
+            (0..20).for_each(|_| meter.add(&delays, 100));
+            meter.overload().is_some()
+        };
+        assert!(!is_overloaded(20, 0.3) && is_overloaded(20, 0.2) && is_overloaded(50, 0.3));
     }
 
     #[test]

@@ -56,6 +56,9 @@ impl Outbox {
         {
             let (mut state, now) = (self.state.lock(), Instant::now());
             let elapsed = state.vitals.as_ref().map_or(Duration::ZERO, |(_, at)| now - *at);
+            if let Some(cores) = vitals.load.as_ref().and_then(|it| it.cores) {
+                state.meter.note_cores(cores);
+            }
             state.meter.add(&vitals.delays, elapsed.as_millis() as Millis);
             state.vitals = Some((vitals.clone(), now));
         }

@@ -9,8 +9,6 @@ use crate::{Cores, Load};
 
 /// A node's usual figures are the means of this many rounds, which span a checkpoint.
 const WINDOW: usize = 20;
-/// A node with this part of its cores idle has room to spare.
-const AMPLE_IDLE: f64 = 0.25;
 /// A node lacks idle time if it has less than this part of what the others have.
 const LACKING: f64 = 2.0 / 3.0;
 /// Under this part, idle time is within the noise of the kernel's ticks.
@@ -49,11 +47,11 @@ impl Sample {
     }
 
     fn idle_part(&self) -> f64 {
-        f64::from(self.cores.idle_permille) / 1e3
+        self.cores.idle_part()
     }
 
     pub fn is_short_of_cpu(self) -> bool {
-        self.idle_part() < AMPLE_IDLE
+        !self.cores.are_ample()
     }
 
     /// One narrow node fills a link of each peer, which in a cluster of three is half of them.
@@ -134,7 +132,7 @@ impl Scale {
         // A node with no actives is idle because they may not go there.
         let serving = nodes.filter(|it| it.latest().load > 0).map(Samples::usual_idle_part);
         let idle = serving.clone().sum::<f64>() / serving.count().max(1) as f64;
-        Self { mean, load_per_busy, even_idle: idle.min(AMPLE_IDLE) }
+        Self { mean, load_per_busy, even_idle: idle.min(Cores::AMPLE_IDLE) }
     }
 
     /// Whether the node has far less idle time than the others, both now and usually.

@@ -341,7 +341,7 @@ impl View {
     }
 
     pub fn is_overloaded(&self, node: NodeId) -> bool {
-        self.vitals(node).is_some_and(|vitals| vitals.delays.overload().is_some())
+        self.vitals(node).is_some_and(|vitals| vitals.delays.overload(None).is_some())
     }
 
     /// How long a node must stay well to be given work back, after this many relapses.
