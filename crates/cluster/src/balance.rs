@@ -18,6 +18,8 @@ const MAX_RUNS: usize = 32;
 /// A partition that its node starves shows no load. So on a weak node, each counts for at least this
 /// part of the mean.
 const LEAST_LOAD: f64 = 0.1;
+/// A partition with this part of its node's load is heavy.
+const HEAVY_PART: f64 = 0.125;
 
 /// A node that gives up load.
 #[derive(Clone, Debug)]
@@ -219,6 +221,28 @@ impl<'a> Draft<'a> {
                 None if level < highest => level *= LEAST_GAIN,
                 None => break,
             }
+        }
+        if runs_left == MAX_RUNS && !is_weak && self.room(from, keeps * LEAST_GAIN) < 0.0 {
+            self.shed_one_heavy(from, &own, &takers);
+        }
+    }
+
+    /// For a node whose partitions all seem too heavy for its peers. Their room is a low estimate, so
+    /// half of one must fit, and its taker must end no busier than its giver.
+    fn shed_one_heavy(&mut self, from: NodeId, own: &[usize], takers: &[(NodeId, f64)]) {
+        let least = HEAVY_PART * self.node_loads[&from];
+        let moves = own.iter().flat_map(|&index| takers.iter().map(move |&taker| (index, taker)));
+        let fitting = moves.filter(|&(index, (to, limit))| {
+            let even_room = self.room(to, self.node_loads[&from]) / 2.0;
+            let room = even_room.min(2.0 * self.room(to, limit));
+            self.can_move(index, to) && (least..=room).contains(&self.loads[index])
+        });
+        let load_after =
+            |&(index, (to, _)): &(usize, (NodeId, f64))| self.node_loads[&to] + self.loads[index];
+        if let Some((index, (to, _))) =
+            fitting.min_by(|a, b| load_after(a).total_cmp(&load_after(b)))
+        {
+            self.hand_over(&[index], to);
         }
     }
 

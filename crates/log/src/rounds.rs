@@ -197,16 +197,15 @@ impl Rounds {
             may_publish && shared.is_memory_short.load(Relaxed) && !self.unpublished.is_empty();
         let file_is_full = self.writer.end().offset >= self.file_bytes(shared, space, frees_memory);
         if self.current.is_none() {
+            shared.state.lock().stats.frozen_bytes = 0;
             if outstanding == 0 || (file_is_full && may_publish) {
                 return self.publish(shared);
             }
             self.current = self.next_origin(shared)?.map(|origin| (self.writer.end(), origin));
-            shared.state.lock().stats.frozen_bytes = match &self.current {
-                Some((_, Origin::Image(Supplied { image: Some(image), .. }))) => {
-                    image.whole_bytes().unwrap_or(0)
-                }
-                _ => 0,
-            };
+            if let Some((_, Origin::Image(Supplied { image: Some(image), .. }))) = &self.current {
+                let bytes = image.whole_bytes().unwrap_or(0);
+                shared.state.lock().stats.frozen_bytes = bytes;
+            }
             if self.current.is_none() && frees_memory && self.stalled_at.is_some() {
                 return self.publish(shared);
             }
@@ -276,6 +275,7 @@ impl Rounds {
         let images = std::mem::take(&mut state.supplied);
         self.owe_whole.extend(&again);
         state.wanted.extend(again.into_iter().map(Request::of_whole_image));
+        state.stats.frozen_bytes = 0;
         drop((state, images, self.current.take()));
         if has_written {
             self.writer.abandon()?;

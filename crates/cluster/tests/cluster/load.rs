@@ -7,7 +7,7 @@ use braidstream_replication::{Millis, NodeId, PartitionId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::model::{World, info, new_map};
+use crate::model::{Server, World, info, new_map};
 
 const WEAK: NodeId = 0;
 const BUSY: Load = FULL_LOAD / 2;
@@ -306,6 +306,25 @@ fn hot_partitions_on_two_nodes_are_spread_and_come_home_when_they_cool() {
     assert_nothing_moves(&mut world, 15_000);
     world.loads = usual;
     world.run_until(10_000, is_all_home);
+}
+
+/// Other programs take whatever the peers leave of their cores, so only their quick answers show room.
+#[test]
+fn a_few_equally_busy_partitions_are_spread_over_peers_that_answer_at_once() {
+    for count in [2, 3, 6] {
+        let mut world = evenly_loaded(3, 60, 0);
+        for node in 0..3 {
+            let mut server = Server::new(FULL_LOAD, &mut world.rng);
+            server.share_of_idle = 0.0;
+            world.servers.insert(node, server);
+        }
+        let busy = world.actives_of(0).into_iter().take(count);
+        world.loads = busy.map(|id| (id, FULL_LOAD * 12 / 10 / count as Load)).collect();
+        world.run_until(10_000, |world| world.wait_on(0) < 20);
+        world.run(5_000);
+        assert!((0..3).all(|node| world.load_on(node) < FULL_LOAD), "{count} partitions");
+        assert_nothing_moves(&mut world, 30_000);
+    }
 }
 
 #[test]

@@ -232,3 +232,28 @@ fn a_full_log_does_not_wait_for_a_busy_copy() {
 fn a_full_log_does_not_wait_for_a_hung_table() {
     check_a_round_that_stands_still(|| Some(Offer::Image(Box::new(Hung))));
 }
+
+/// The image of a copy so large that its round gets all the time.
+struct OfLargeCopy(Digest);
+
+impl Image for OfLargeCopy {
+    fn whole_bytes(&self) -> Option<u64> {
+        Some(1 << 30)
+    }
+
+    fn next_entry(&mut self, out: &mut Vec<u8>) -> bool {
+        self.0.next_entry(out)
+    }
+}
+
+#[test]
+fn a_round_that_ends_with_a_large_copy_leaves_no_debt() {
+    let (mut host, began) = (Host { partitions: 1, ..Host::start() }, Instant::now());
+    assert!((0..3).all(|_| host.write(1000)));
+    while host.rounds() == 0 {
+        assert!(began.elapsed() < PATIENCE, "the round does not end");
+        host.supply(|| Some(Offer::Image(Box::new(OfLargeCopy(Digest::default())))));
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    assert_eq!(host.store.monitor().stats().frozen_bytes, 0);
+}
