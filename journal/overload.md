@@ -86,6 +86,9 @@ Rounds that never give way were not kept, since that is for the seconds after a 
 - **The rests alone left one node 15 s behind as a replica.** It was always node 1, and then node 2. A round takes the partitions in order, and while it wrote a node's actives, nothing that it wrote could be evicted. With that changed, memory stays within 7% of the brake's start.
 - **We had blamed the port**, and the requests that the shards held. Those only made a full node worse.
 
+**With 64 MiB a node still stopped for seconds**, holding 112 MiB of which 4 were unwritten. It had a round every 300 ms, and each sent all its tables back to the first stage of eviction, which frees no hold. Eviction had one turn of upkeep in two, so it never got further.
+It now takes up to 16 steps before each turn while memory is short. Three such nodes on two cores, in a debug build, then took 1.2 million writes in 34 s with no verdict, against 57 s with two. At first those steps also went before a checkpoint's own tasks, which an existing test caught.
+
 | Option | Why not |
 |---|---|
 | Rest pipelines before the brake, from a debt of 75% | Some debts stand at 100% for long, as on a tight disk. And a node with spare cores would lose a rate that its rounds can keep up with. |

@@ -6,5 +6,6 @@ mod commands;
 mod distance;
 mod faults;
 mod heavy_writers;
+mod lasting_overload;
 mod slow_lines;
 mod under_load;

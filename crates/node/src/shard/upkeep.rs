@@ -32,9 +32,15 @@ const TURNS: [[Kind; 4]; 4] = {
     ]
 };
 
+/// While memory is short, this many steps of eviction may go before each turn. Every round sends the
+/// tables back to the first stage, so a slower eviction would never reach those that free much.
+const EXTRA_STEPS: usize = 16;
+
 #[derive(Default)]
 pub(super) struct Upkeep {
     turn: usize,
+    /// The steps of eviction that have gone ahead of that turn.
+    extra_steps: usize,
     has_just_evicted: bool,
     /// The slots whose next task has yet to have its turn.
     pub with_tasks: VecDeque<usize>,
@@ -65,6 +71,10 @@ impl<T: Table> Shard<T> {
 
     pub(super) fn next_upkeep(&mut self, batches: bool) -> Option<Next<T>> {
         self.age_tables();
+        if let Some((index, work)) = self.next_extra_step() {
+            return Some(Next::Job(self.begin_upkeep(index, work)));
+        }
+        self.upkeep.extra_steps = 0;
         let kinds = TURNS[self.upkeep.turn];
         self.upkeep.turn = (self.upkeep.turn + 1) % TURNS.len();
         kinds.into_iter().find_map(|kind| {
@@ -77,6 +87,23 @@ impl<T: Table> Shard<T> {
             }?;
             Some(Next::Job(self.begin_upkeep(index, work)))
         })
+    }
+
+    /// A checkpoint's tasks free memory too, so they get every other one.
+    fn next_extra_step(&mut self) -> Option<(usize, Work<T>)> {
+        let is_short = self.pressure.eviction.is_some() && self.pressure.eviction_rest == 0;
+        if !is_short || self.upkeep.extra_steps >= EXTRA_STEPS {
+            return None;
+        }
+        self.upkeep.extra_steps += 1;
+        let is_checkpoints_turn = self.upkeep.extra_steps.is_multiple_of(2);
+        let awaited = is_checkpoints_turn.then(|| self.next_awaited_task()).flatten();
+        let next = awaited.or_else(|| self.next_eviction_or_compaction());
+        // A compaction lasts for seconds, and changes cannot wait that long.
+        if let Some((_, Work::Compact)) = next {
+            self.upkeep.extra_steps = EXTRA_STEPS;
+        }
+        next
     }
 
     fn begin_upkeep(&mut self, index: usize, work: Work<T>) -> Job<T> {

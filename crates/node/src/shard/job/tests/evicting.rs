@@ -97,3 +97,29 @@ fn a_compaction_does_not_wait_for_eviction_to_end() {
     }
     assert!(steps.starts_with("ecece"), "{steps}");
 }
+
+#[test]
+fn eviction_goes_before_other_upkeep_only_while_memory_is_short() {
+    let tasks_meanwhile = |eviction_rest| {
+        let (mut shard, settings) = (shard(), Settings::default());
+        let mut workspace =
+            Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+        let load = |partition| {
+            let table = Box::new(ColdClock { stack: Stack::default(), reads: Reads::default() });
+            (partition, Order::Load { table, has_failed: false }, 0..0)
+        };
+        let visit = |_| (ACTIVE, Order::Work(Task::Visit(Box::new(|_| {}))), 0..0);
+        let orders = [ACTIVE, REPLICA].map(load).into_iter().chain((0..50).map(visit)).collect();
+        let pressure = Pressure { eviction: Some(All), eviction_rest, ..Pressure::default() };
+        let input = Some(ShardInput::Tasks(Tasks { orders, pressure, ..Tasks::default() }));
+        let (mut host, mut steps) = (Host { input, ..Host::default() }, String::new());
+        while let Some(job) = shard.next_job(0, &mut host) {
+            steps.push(if matches!(job.work, Work::Evict(_)) { 'e' } else { 't' });
+            shard.finish(job.run(&mut workspace), 0, None);
+        }
+        assert_eq!(steps.matches('t').count(), 50, "{steps}");
+        steps.trim_end_matches('t').matches('t').count()
+    };
+    assert_eq!(tasks_meanwhile(0), 0);
+    assert!(tasks_meanwhile(1) >= 8);
+}
