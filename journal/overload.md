@@ -88,12 +88,30 @@ Rounds that never give way were not kept, since that is for the seconds after a 
 
 **With 64 MiB a node still stopped for seconds**, holding 112 MiB of which 4 were unwritten. It had a round every 300 ms, and each sent all its tables back to the first stage of eviction, which frees no hold. Eviction had one turn of upkeep in two, so it never got further.
 It now takes up to 16 steps before each turn while memory is short. Three such nodes on two cores, in a debug build, then took 1.2 million writes in 34 s with no verdict, against 57 s with two. At first those steps also went before a checkpoint's own tasks, which an existing test caught.
+**That is not the whole cure.** With 256 MiB, on a machine at a load average of 160 to 300, most later runs had such a stop of 3 to 4 s, with little unwritten. Each came while the process held enough to begin a compaction, whose steps alternate with eviction's. That is a guess at the cause.
 
 | Option | Why not |
 |---|---|
 | Rest pipelines before the brake, from a debt of 75% | Some debts stand at 100% for long, as on a tight disk. And a node with spare cores would lose a rate that its rounds can keep up with. |
 | An active obeys its replicas' brakes | One sick disk would slow the whole cluster until its verdict. It also needs a new message. |
 | Rounds always at the priority of requests | [The low one](one-loop.md) cut the p99 under an ordinary load. |
+
+### On a quiet machine
+
+A 32-core AMD EPYC ran that command with 0.8.0 and `ee214de6` in turns, three times. That commit lacks the extra steps of eviction.
+
+| | Triple: 0.8.0 | `ee214de6` | Resent: 0.8.0 | `ee214de6` |
+|---|---|---|---|---|
+| % of the best rate | 65, 48, 41 | **83, 83, 88** | 58, 53, 47 | **83, 85, 83** |
+| A slot's longest gap, s | 3.8, 1.2, 3.3 | 0.23, 0.18, 0.13 | 1.5, 2.4, 3.9 | 0.26, 0.30, 0.21 |
+| The light client's errors | 3,782, 2,692, 22,048 | 0 | 21,249, 2,680, 8,789 | 0 |
+| Its p99 is within 20 ms after, s | 0, 0, 0 | 1, 1, 2 | 1, 1, 2 | 1, 1, 0 |
+
+The best rate is the mean of a run before and one after. Offered three times as much, the new build took 329,000 to 354,000 writes/s, which is **65 to 68% of the run before alone**. That run pays for no checkpoint.
+
+The ordinary sale did not suffer. With real holds at 270,000 writes/s, through moves, a kill and a drain, it lost 0.03 s in each of three runs, at a p99 of 11 to 15 ms and 27 to 29 µs a write.
+
+Eight empty nodes on 12 cores lost a rack of three at 150,000 writes/s, and got it back. That cost 0.03 s, where 0.8.0 lost 0.003, and about 5,000 requests lost their connection, against 450. We guess that a killed process now closes its sockets later, since the kernel first ends its asynchronous reads. That is not traced.
 
 ## Not built
 

@@ -93,8 +93,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - Old deadlines on disk can delay the `expired` events of other keys by some seconds.
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
-- Offered three times its rate, or a million resent requests, nodes of two cores kept 52 to 60% of it, and a slot had no write for up to 6 s. It has no test. [More](../real-holds.md#other-loads)
-- Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fall behind, and a slow verdict follows. It has no test. [More](new-flat-out-sale-has-errors.md)
+- With 256 MiB or less, a lasting overload can still fill a node's memory, which stops its writes for up to 4 s, and then costs it its actives. [More](new-overload-starves-the-checkpoints.md)
+- Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fell behind, and a slow verdict followed. It has not been run since [those were fixed](new-overload-starves-the-checkpoints.md). [More](new-flat-out-sale-has-errors.md)
 - With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
@@ -614,7 +614,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [Messages on channels named like events, and sharded ones that pass](k14-080-messages-missed-in-silence.md) |
 | 2 | Fixed | [Some cached replies are never invalidated](k15-080-cached-replies-never-invalidated.md) |
 | 2 | Fixed | [A second manifest that could not be renamed stopped its node](k19-080-second-manifest-that-keeps-its-name.md) |
-| 2 | Fixed | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
+| 2 | Partly fixed | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
 | 2 | Open | [One restart leaves a backlog](k26-080-restart-leaves-a-backlog.md) |
 | 2 | Open | [Moves between busy nodes take twenty times as long](k29-080-moves-without-room-are-slow.md) |
 | 2 | Partly fixed | [After 64 missed elections, rollback is not exact](k48-080-sixty-four-elections.md) |

@@ -1,6 +1,6 @@
 # K25, in Y90: a healthy node loses all its actives
 
-Rank 2. Fixed, at the second try.
+Rank 2. Partly fixed, at the second try. The tester's case is gone.
 
 **Found by** a tester (a model), once. Three equal nodes with 128 MiB each were filled flat out. One was called slow for its late checkpoints, and had no active for 9 s. With 4 GiB, none was. The same verdict caused the `TRYAGAIN` and the lost connections of on-sales that ran flat out.
 
@@ -22,4 +22,4 @@ Hung checkpoints are now called slow 650 ms sooner, which is that part of K42. T
 
 **Tests.** `a_slow_verdict_moves_no_more_than_the_other_nodes_can_carry`, which was expected to fail, `checkpoints_that_hang_or_never_catch_up_cost_a_node_its_actives_whatever_the_room`, and those of `crates/log/src/progress.rs`.
 
-**Cost.** One optional field in the heartbeat. If working checkpoints stay behind for 3.5 s on end, their node's partitions can wait that long, and it still loses all its actives.
+**Cost.** One optional field in the heartbeat. If working checkpoints stay behind for 3.5 s on end, their node's partitions can wait that long, and it still loses all its actives. That [still happens](new-overload-starves-the-checkpoints.md) with 256 MiB on a crowded machine.

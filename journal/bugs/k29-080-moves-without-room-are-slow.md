@@ -10,6 +10,8 @@ Rank 2. Open, and a quarter as long.
 
 The same 60 moves now took 13.6 and 14.2 s on a crowded machine, against 0.7 and 0.9 s under a light sale. On a quieter one they took 16.4 s, against 0.4.
 
+Once [a false debt](new-few-busy-partitions-are-not-lent.md) was gone, they took 10.0 s against 0.4, in one run on a crowded machine.
+
 **What is left.** They went at 5 or 6 a second. By arithmetic that allowance accounts for about half of the time. Lag also lowers the number of moves at a time, and a sender yields for 4 s. We did not time those apart.
 A larger allowance takes the time from requests that are already late, and has not been measured.
 

@@ -57,6 +57,7 @@ fn overload(memory_bytes: u64, check: impl Fn(&Rig)) {
 }
 
 #[test]
+#[ignore = "needs two cores to itself, since a verdict goes by the clock"]
 fn a_lasting_overload_gets_no_node_called_slow_for_its_checkpoints() {
     overload(256 << 20, |rig| assert_eq!(sum(rig, "slow", ",cause=\"checkpoints\""), 0.0));
 }

@@ -98,9 +98,10 @@ impl<T: Table> Shard<T> {
         self.upkeep.extra_steps += 1;
         let is_checkpoints_turn = self.upkeep.extra_steps.is_multiple_of(2);
         let awaited = is_checkpoints_turn.then(|| self.next_awaited_task()).flatten();
+        let has_evicted = self.upkeep.has_just_evicted;
         let next = awaited.or_else(|| self.next_eviction_or_compaction());
-        // A compaction lasts for seconds, and changes cannot wait that long.
-        if let Some((_, Work::Compact)) = next {
+        // A compaction alone lasts for seconds, and changes cannot wait that long.
+        if !has_evicted && matches!(next, Some((_, Work::Compact))) {
             self.upkeep.extra_steps = EXTRA_STEPS;
         }
         next
