@@ -17,6 +17,12 @@ Every tester was a model that had written none of the code, and ran real process
 | Fingerprints, lookups and collectors | None | 22.6 million checked replies through 149 faults, on real disks and 16 nodes too |
 | Overload and the balancer | 2, both new, and fixed | A rolling upgrade at 100,000 writes/s |
 | The last fixes of sites, pops, stops and gaps in the log | 4, one of them new. Two are fixed. | 12,343 pops of up to 4 MB through 29 faults |
+| At `1c25f71d`: the core at its limits | 2, both new, and no loss | 26 million requests through 230 faults, with 4,096 partitions, bad disks and 18 nodes |
+| A record against the promises | 3, two of them new | Five new seeds of the first tester's recorder, with 391,608 requests and 114 faults. 130 more faults under a wider one. |
+| Operators' tools and the upgrade | 6, two of them new | Five upgrades of a cluster, its standby, backup and gateway, three with faults. 28 changes of seller with data of seven times the memory. |
+| Job queues, and commands on disk | 6, three of them new or worse | 643,000 commands matched Valkey through 28 faults. 49,000 jobs through 16 stops of gateways. |
+| Fixes of the salvage, `mend` and sites | 6, two of them new | 61 salvages, 34 mends, and 17 switchovers beside a silent node |
+| Fixes of edits, subscribers and stops | 5, four of them new | 271,000 messages, and 295,000 writes through stops |
 
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 
@@ -26,18 +32,32 @@ The 80 scripts of the rank 1 bugs of 0.8.0, and of Y4 and Y11, ran again on `bd7
 
 On a quiet machine the demo's figures were like 0.8.0's, in one run each: a p99 of 21 ms at 620,000 writes/s, and a restart that was in step after 2 s. In CI that took 11 s, and beside other work 119 s, with errors.
 
-## The simulator
+## The simulators
 
-Seeds 6000000 to 6019999 of the data simulator ran when about half of the fixes had landed. Two failed, and neither lost a write. Both pass on later code, where they may be other runs, so neither is traced.
+| Search | Code | Failed |
+|---|---|---|
+| Data, 6000000 to 6019999 | When about half of the first fixes had landed | 6003815, 6010260 |
+| Data, 7100000 to 7106999 | `ca2fc497` | 7105589 |
+| Data, 8000000 to 8099999 | `1c25f71d` | 8003800, 8010113, 8066693, 8093633 |
+| Control plane, 3000000 to 3081999 | `545fdb96` | 3052596 |
+| Standby, 0 to 19999 | `545fdb96` | None |
 
-| Seed | Failure |
-|---|---|
-| 6003815 | A read got `OOM` with no cause |
-| 6010260 | A minority of the clocks moved the lag by 363 ms |
+None lost a write. A seed is another run on other code, so 6003815 and 6010260 were not traced. Their messages are those of the first and the third kind here.
 
-Seeds 7100000 to 7106999 ran on `ca2fc497`. Only 7105589 failed: a minority of the clocks moved the lag to 374 ms, much as in 6010260. It is not traced.
+| Seeds | What the trace shows | Verdict |
+|---|---|---|
+| 8003800 | A read got the `OOM` of a later write. | [Fixed](bugs/new-read-gets-oom.md) |
+| 8010113, 8066693, 8093633 | A machine boots 130 to 370 ms behind. Its links are so slow that the answers do not refute that, and it confirms its clock by waiting. Two others then boot, and go back to it. In the last seed that first showed in a change's time. | Holds end late by that much. It is [the kind of 37925](clock-limits.md#why-those-three-cannot-end-on-time), which has an expected failure. |
+| 7105589 | One machine freezes for 376 ms. A second boots and hears it. The first then loses power, the third boots, and the two go back to the first's last answer. | [The same limit](boots-beside-a-lost-clock.md#late-ends). The check excuses a frozen survivor only while it runs, and we left it so. |
+| 3052596 | During `found`, the founder that campaigns is cut off, and restarts with an older disk. The other two then wait for a leader, it waits for them, and `found` says that the cluster exists. | Open. By our reading those two have voted, but have no entry. No write has been taken, so emptying all three should end it. It was not shown on real processes. |
 
 Seed 5001396 of an earlier search ended with a bad block that was not replaced.
+
+## Mutations
+
+Sixteen entries named a crate that does not exist, so they could never have been noticed. `scripts/mutations --check` now finds each entry's test.
+
+109 ran on `1c25f71d`: those that name a test and were new since 0.8.0, had never run, or had gone unnoticed. **Five went unnoticed:** F5's sole voter and S7's window, as before, and one each of W8, C3 and G4. Thirteen new ones that only a simulator can notice have not run.
 
 ## Leads
 
@@ -47,7 +67,11 @@ Seed 5001396 of an earlier search ended with a bad block that was not replaced.
 - Beside a replica of 32 MiB and large renewals, one kill stopped a bystander for 6 to 7 s, on 0.8.0 too.
 - A gateway warns of a damaged CA file only when it next connects.
 - `a_crowd_of_new_costly_connections_does_not_delay_a_newcomer` fails about one run in five on a crowded machine, on 0.8.0 too.
-- Lookups on a hung or failing disk, bad blocks met while taking fingerprints, a damaged log just after it was freed early, and collectors while members change.
+- Collectors in forced elections, over 256 checkpoint files, and a first gateway at a standby or after `recover`.
+- An overloaded sale with a drain and an emptied node had a gap of 65 s, once. Floods of `MGET`s from disk give a light client `TRYAGAIN`.
+- `DBSIZE` took 5 to 15 s to come right during faults. Another tester's 3,200 counts were all exact.
+- Restarting a lone gateway ends RQ's and arq's workers. A new gateway says that it is ready while most nodes are still of 0.8.0, and refuses their keys.
+- While one node's links are cut, a gateway confirms no subscription. A backup that waits for its site exits with 1 on SIGTERM.
 - In an overload, a pipelined `WATCH` takes 0.6 s, against 0.13 on 0.8.0. `chaos sick late-packets` once named its node late, while verdicts waited for room.
 - On eight servers, `status` never called the cluster healthy after a fault under the sale, and named an overloaded server.
 - `endless_scripts_on_all_partitions` has twice given a bystander `TRYAGAIN` on a very crowded machine.
