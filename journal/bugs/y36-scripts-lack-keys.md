@@ -8,7 +8,7 @@ Dramatiq's upkeep script takes back a dead worker's jobs, and then calls `KEYS`.
 
 **Fix.** A script may call `KEYS` in databases 1 to 15, each of which is in one table. It sees the script's own writes, and only keys that its user may read. In database 0 it could list only one partition, so it is still refused there.
 
-Dramatiq calls it once for each process that has died, producers included, and the table also has a share of database 0's keys. So a script goes through the keys in memory once, and its later calls search a sorted list of its database's. On disk a call reads only the keys that start like its pattern. Running `SCAN`'s steps was the simpler way, but it would go through the whole table for each call, and start again for each block that it lacks.
+Dramatiq calls it once for each process that has died, producers included, and the table also has a share of database 0's keys. So a script goes through the keys in memory [a few times](new-scripts-keys-do-not-scale.md), and its later calls search a sorted list. On disk a call reads only the keys that start like its pattern. Running `SCAN`'s steps was the simpler way, but it would go through the whole table for each call, and start again for each block that it lacks.
 
 **Cost.** The first call takes time in proportion to the partition's keys in memory, within the script's limits. A node of 0.8.0 still refuses it.
 

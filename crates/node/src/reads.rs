@@ -163,6 +163,12 @@ pub struct Lack {
     used: HashMap<BlockId, Arc<DataBlock>>,
 }
 
+impl Lack {
+    pub(crate) fn block_count(&self) -> usize {
+        self.missing.len() + self.used.len()
+    }
+}
+
 /// The memory that all of a node's [`Pins`] share.
 #[derive(Clone)]
 pub struct PinBudget {
@@ -252,6 +258,22 @@ impl Pins {
 
     pub fn progress(&self) -> Progress {
         self.0.lock().progress
+    }
+
+    /// With those that it has yet to start reading.
+    pub(crate) fn block_count(&self) -> usize {
+        let pinned = self.0.lock();
+        pinned.blocks.len() + pinned.unstarted.len()
+    }
+
+    /// Stops its reads, and lets go of what another job is about to pin, which must not count twice.
+    pub(crate) fn yield_to(&self, lack: &Lack) {
+        let mut pinned = self.0.lock();
+        pinned.end(Progress::Ready);
+        let shared = pinned.blocks.extract_if(|id, _| lack.used.contains_key(id));
+        let bytes = shared.map(|(_, block)| block.memory_bytes() as u64).sum();
+        pinned.bytes -= bytes;
+        pinned.budget.pinned.fetch_sub(bytes, Relaxed);
     }
 }
 

@@ -15,8 +15,9 @@ use crate::commands::program::ScriptHead;
 use crate::commands::{CommandInfo, Keys, Refusal, Spec, lookup};
 
 /// A script that lacks blocks runs on only to find others, so that they are read together. It is
-/// stopped once this many commands in a row have found none.
-const MAX_FRUITLESS_CALLS: usize = 256;
+/// stopped once this many commands in a row have found none, and as many as came before them. So a long
+/// script is repeated only a few times.
+const MIN_FRUITLESS_CALLS: usize = 256;
 
 pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     txn: &'a mut Txn<'table, 'scratch>,
@@ -28,6 +29,7 @@ pub(crate) struct ScriptHost<'a, 'table, 'scratch> {
     fatal: Option<Failure>,
     /// How many blocks it had asked for after its last command, once it lacks any.
     blocks: usize,
+    calls: usize,
     fruitless_calls: usize,
     key_search: KeySearch<'table>,
 }
@@ -48,6 +50,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
             declared_keys,
             fatal: None,
             blocks: 0,
+            calls: 0,
             fruitless_calls: 0,
             key_search,
         }
@@ -134,7 +137,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
         }
         let before = std::mem::replace(&mut self.blocks, self.txn.blocks_asked_for());
         self.fruitless_calls = if self.blocks > before { 0 } else { self.fruitless_calls + 1 };
-        if self.fruitless_calls == MAX_FRUITLESS_CALLS
+        if self.fruitless_calls >= MIN_FRUITLESS_CALLS.max(self.calls / 2)
             && let Some(budget) = &self.limits.script_budget
         {
             budget.exhaust(Exhausted::Abandoned);
@@ -166,6 +169,7 @@ impl<'a, 'table, 'scratch> ScriptHost<'a, 'table, 'scratch> {
 
 impl Host for ScriptHost<'_, '_, '_> {
     fn call(&mut self, args: Args<'_>, may_write: bool, reply: &mut Vec<u8>) {
+        self.calls += 1;
         if let Err(failure) = self.try_call(args, may_write, reply) {
             failure.write(reply);
             if !matches!(failure, Failure::Command(_)) {

@@ -52,6 +52,10 @@ impl<'table> Txn<'table, '_> {
         let (disk, mut from) = (self.base.table.items.residency.cold(), Some(prefix));
         let steps = std::iter::from_fn(move || {
             let (keys, next) = disk?.live_keys_from(from?);
+            // The script will start again, and must not do so for each step.
+            if self.lacks_blocks() {
+                disk?.read_keys_ahead(from?, prefix);
+            }
             from = next.filter(|key| key.starts_with(prefix) && !self.lacks_blocks());
             Some(keys)
         });

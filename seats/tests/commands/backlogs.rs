@@ -131,3 +131,76 @@ fn a_script_searches_for_each_of_many_dead_workers() {
         return found";
     assert_eq!(session.eval(script, "0"), "2000");
 }
+
+/// Sorting all the keys would pass the limit on work.
+#[test]
+fn a_search_for_dead_workers_sorts_no_other_keys() {
+    let mut session = in_database(1);
+    session.fill("MSET", 80_000, |it| format!("session:{it} 1"));
+    session.expect("MSET acks.11.pay 1 acks.12.pay 1 acks.2.pay 1 acks.3.pay 1 => OK");
+    let script = "local found = {}
+        for at, worker in ipairs(ARGV) do found[at] = redis.call('keys', 'acks.' .. worker .. '.*') end
+        return found";
+    assert_eq!(
+        session.eval(script, "0 11 12 11 3 4 2"),
+        "[[acks.11.pay] [acks.12.pay] [acks.11.pay] [acks.3.pay] [] [acks.2.pay]]"
+    );
+}
+
+#[test]
+fn a_script_lists_many_keys_on_disk_in_a_few_attempts() {
+    let (mut session, mut stack, value) = (in_database(1), Stack::default(), "v".repeat(1_000));
+    for run in 0..2 {
+        for first in (0..5_000).step_by(1_000) {
+            session.fill("MSET", 1_000, |it| format!("cache:{}:{run} {value}", first + it));
+        }
+        for set in 0..20 {
+            session.fill(&format!("SADD cache:{set}:set{run}"), 400, |it| format!("{it}{value}"));
+        }
+        session.fill("MSET", 4_000, |it| format!("other:{it} {value}"));
+        checkpoint(&mut session, &mut stack);
+    }
+    evict_all(&mut session);
+    assert_eq!(session.eval("return #redis.call('keys', 'cache:*')", "0"), "10040");
+    assert!(session.dropped_attempts <= 3, "{} attempts", session.dropped_attempts);
+    // Each read has four blocks. The sets' members and the other keys would take four times as many.
+    assert!(session.disk_reads < 900, "{} reads", session.disk_reads);
+}
+
+/// As with BullMQ's ids, the shorter ones lie among the longer, and so need few further blocks.
+#[test]
+fn a_script_deletes_a_backlog_on_disk_in_a_few_attempts() {
+    let (mut session, value) = (in_database(1), "v".repeat(1_000));
+    for first in (0..8_000).step_by(1_000) {
+        session.fill("MSET", 1_000, |it| format!("job:{} {value}", first + it));
+    }
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    let script = "local deleted = 0
+        for job = 7999, 0, -1 do
+            deleted = deleted + redis.call('del', 'job:' .. job)
+            for _ = 1, job % 500 == 0 and 300 or 0 do redis.call('exists', 'job:' .. job) end
+        end
+        return deleted";
+    assert_eq!(session.eval(script, "0"), "8000");
+    assert!(session.dropped_attempts <= 2, "{} attempts", session.dropped_attempts);
+}
+
+/// Their time depends on the machine, so this counts the steps that it goes to.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn fields_that_expire_together_are_deleted_in_a_few_steps() {
+    let mut session = Session::default();
+    session.say("HSET seats sold 1");
+    for first in (0..20_000).step_by(1_000) {
+        let fields = String::from_iter((first..first + 1_000).map(|it| format!(" {it} held")));
+        assert_eq!(session.say(&format!("HSETEX seats PX 10 FIELDS 1000{fields}")), "1");
+    }
+    let before = session.seqno;
+    session.now = 1_000;
+    session.sweep();
+    let steps = session.seqno - before;
+    session.expect("HLEN seats => 1");
+    assert_eq!(session.seqno, before + steps, "the search has left some");
+    assert!(steps <= 8, "known bug: each field is deleted by itself, in {steps} steps");
+}

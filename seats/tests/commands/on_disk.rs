@@ -485,3 +485,17 @@ fn a_scan_of_one_database_skips_the_others_keys_on_disk() {
     };
     assert_eq!(databases.map(&mut scan), [(2, true), (10_000, true), (1, true), (10_000, true)]);
 }
+
+/// BullMQ deletes all surplus jobs in one script.
+#[test]
+#[should_panic(expected = "known bug:")]
+fn a_backlog_on_disk_is_deleted_whatever_its_jobs_hold() {
+    let (mut session, value) = (Session::default(), "v".repeat(LARGE_BYTES));
+    (0..40).for_each(|it| _ = session.say(&format!("SET {{q}}{it} {value}")));
+    checkpoint(&mut session, &mut Stack::default());
+    evict_all(&mut session);
+    let delete =
+        |jobs| format!("DEL{}", String::from_iter((0..jobs).map(|it| format!(" {{q}}{it}"))));
+    assert!(has_room_for(&mut session, &delete(20)));
+    assert!(has_room_for(&mut session, &delete(40)), "known bug: it reads all that it deletes");
+}

@@ -1,6 +1,6 @@
 //! Sets a job aside while its blocks are read (rule D4).
 
-use braidstream_replication::PartitionId;
+use braidstream_replication::{Millis, PartitionId};
 
 use super::Shard;
 use super::job::Work;
@@ -10,6 +10,16 @@ use crate::{Lack, Pins, Read, ReadDone, Table};
 
 /// A job's other reads start as these end, so a small job never waits for all of a large one's.
 const READS_PER_JOB: usize = 32;
+/// A request with fewer blocks ran out of time because of others, so keeping them would not help it.
+const MANY_BLOCKS: usize = 512;
+
+/// The blocks of a request that ran out of time. The cache may be too small for them, and each resend
+/// would then start from nothing, and get no further.
+pub(super) struct SparedPins {
+    partition: PartitionId,
+    pins: Pins,
+    until: Millis,
+}
 
 impl<T: Table> Shard<T> {
     #[cold]
@@ -18,15 +28,8 @@ impl<T: Table> Shard<T> {
         partition: PartitionId,
         (work, pins, lack): (Work<T>, Option<Pins>, Lack),
     ) {
-        let (index, pins) =
-            (self.slot_of(partition), pins.unwrap_or_else(|| Pins::new(&self.budgets.pins)));
-        let (reads, is_background) =
-            (pins.extend_by(READS_PER_JOB, partition, lack), matches!(work, Work::Expire));
-        // The blocks of a larger job would take too much of the shard's own time.
-        let is_small = reads.len() < READS_PER_JOB;
-        for read in reads.into_iter().map(|read| Read { is_background, ..read }) {
-            self.reads.extend(if is_small { self.lookups.offer(read) } else { Some(read) });
-        }
+        let pins = self.start_reads(partition, pins, lack, matches!(work, Work::Expire));
+        let index = self.slot_of(partition);
         let slot = &mut self.slots[index];
         match work {
             Work::Request { queued, .. } => {
@@ -44,6 +47,60 @@ impl<T: Table> Shard<T> {
             Work::Compact | Work::Evict(_) => {
                 unreachable!("it reads nothing")
             }
+        }
+    }
+
+    fn start_reads(
+        &mut self,
+        partition: PartitionId,
+        pins: Option<Pins>,
+        lack: Lack,
+        is_background: bool,
+    ) -> Pins {
+        if let Some(spared) = self.spared_pins.as_ref().filter(|it| it.partition == partition)
+            && lack.block_count() >= MANY_BLOCKS
+        {
+            spared.pins.yield_to(&lack);
+        }
+        let pins = pins.unwrap_or_else(|| Pins::new(&self.budgets.pins));
+        let reads = pins.extend_by(READS_PER_JOB, partition, lack);
+        // The blocks of a larger job would take too much of the shard's own time.
+        let is_small = reads.len() < READS_PER_JOB;
+        for read in reads.into_iter().map(|read| Read { is_background, ..read }) {
+            self.reads.extend(if is_small { self.lookups.offer(read) } else { Some(read) });
+        }
+        pins
+    }
+
+    /// For a request that was given up while its attempt ran.
+    #[cold]
+    pub(super) fn read_for_resend(
+        &mut self,
+        partition: PartitionId,
+        (_, pins, lack): (Work<T>, Option<Pins>, Lack),
+    ) {
+        if lack.block_count() >= MANY_BLOCKS {
+            let pins = self.start_reads(partition, pins, lack, false);
+            self.spare_for_resend(partition, pins);
+        }
+    }
+
+    /// A shard keeps only the latest such request's blocks.
+    #[cold]
+    pub(super) fn spare_for_resend(&mut self, partition: PartitionId, pins: Pins) {
+        if pins.block_count() >= MANY_BLOCKS {
+            let until = self.millis() + self.settings.hold_limit;
+            self.spared_pins = Some(SparedPins { partition, pins, until });
+        }
+    }
+
+    /// They outlast their time while the table is in a job, which may be the resend.
+    pub(super) fn drop_old_spared_pins(&mut self) {
+        if let Some(SparedPins { partition, until, .. }) = self.spared_pins
+            && self.millis() >= until
+            && self.slots[self.slot_of(partition)].tables.is_some()
+        {
+            self.spared_pins = None;
         }
     }
 

@@ -72,6 +72,7 @@ impl<T: Table> Shard<T> {
             self.slots[index].latest_time = latest_time;
         }
         match outcome {
+            Ok(Outcome::LacksBlocks(job)) if was_given_up => self.read_for_resend(partition, *job),
             // Its sender was told that it may apply.
             Ok(outcome) if was_given_up => {
                 if let Some(position) = position.filter(|_| !change.is_empty()) {

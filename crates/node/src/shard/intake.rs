@@ -53,7 +53,7 @@ impl<T: Table> Shard<T> {
             self.time.read(self.millis(), host.clocks());
             self.release_through(self.time.answered());
         }
-        if self.millis() >= self.sweep_due && self.has_requests() {
+        if self.millis() >= self.sweep_due && self.needs_sweeps() {
             self.sweep();
         }
         // A shard runs no overdue request.

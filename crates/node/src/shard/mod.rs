@@ -156,6 +156,7 @@ pub struct Shard<T: Table> {
     flushed_at: Nanos,
     replies: Replies,
     reads: Vec<Read>,
+    spared_pins: Option<disk::SparedPins>,
     lookups: Lookups,
     usage: Usage,
     reported_memory_bytes: u64,
@@ -219,6 +220,7 @@ impl<T: Table> Shard<T> {
             flushed_at: 0,
             replies: Replies::default(),
             reads: Vec::new(),
+            spared_pins: None,
             lookups: Lookups::default(),
             usage: Usage::default(),
             reported_memory_bytes: 0,
@@ -229,13 +231,15 @@ impl<T: Table> Shard<T> {
 
     /// When to ask for a job again after there was none, if no input comes and no job finishes.
     pub fn next_deadline(&self) -> Millis {
-        let sweep = if self.has_requests() { self.sweep_due } else { Millis::MAX };
+        let sweep = if self.needs_sweeps() { self.sweep_due } else { Millis::MAX };
         let rests = self.evictions.rest.next_deadline().min(self.lanes.next_deadline());
         sweep.min(self.expiry.next_deadline()).min(rests)
     }
 
-    fn has_requests(&self) -> bool {
-        !self.flows.is_empty() || self.running.iter().any(|job| job.unanswered.is_some())
+    fn needs_sweeps(&self) -> bool {
+        !self.flows.is_empty()
+            || self.spared_pins.is_some()
+            || self.running.iter().any(|job| job.unanswered.is_some())
     }
 
     /// The table, unless it is loading, has failed, or a job has it.

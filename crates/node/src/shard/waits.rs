@@ -70,7 +70,10 @@ impl<T: Table> Shard<T> {
             }
             let flow = &mut self.flows[id];
             flow.requests.pop_front();
-            (flow.awaits, flow.pins) = (None, None);
+            flow.awaits = None;
+            if let Some(pins) = flow.pins.take() {
+                self.spare_for_resend(request.partition, pins);
+            }
         }
     }
 
@@ -186,6 +189,7 @@ impl<T: Table> Shard<T> {
                 self.refuse(request, refusal);
             }
         }
+        self.drop_old_spared_pins();
         let mut has_refused = false;
         for id in self.flows.ids() {
             let waiting @ 1.. = self.flows[id].requests.len() else { continue };

@@ -7,12 +7,15 @@ use super::scan_options::ScanOptions;
 use crate::acl::Permissions;
 use crate::commands::call::{Call, Outcome};
 
-/// One script's searches. Dramatiq makes one for each process that has died, so only the first goes
-/// through the table, which also has keys of other databases.
+/// One script's searches. Dramatiq makes one for each process that has died, with patterns that start
+/// alike. So only a pattern that starts unlike the earlier ones goes through the table.
 #[derive(Default)]
 pub struct KeySearch<'table> {
+    /// What all of them have started with.
+    shared_prefix: Option<Vec<u8>>,
+    /// The keys that start with that.
     in_memory: Vec<&'table [u8]>,
-    count: usize,
+    is_sorted: bool,
 }
 
 impl<'table> KeySearch<'table> {
@@ -50,21 +53,24 @@ impl<'table> KeySearch<'table> {
         call: &mut Call<'_, 'table, '_>,
         prefix: &[u8],
     ) -> Outcome<&[&'table [u8]]> {
-        self.count += 1;
-        if self.count == 1 {
-            let mut copies = Copies::default();
+        if !self.shared_prefix.as_ref().is_some_and(|shared| prefix.starts_with(shared)) {
+            let earlier = self.shared_prefix.as_deref().unwrap_or(prefix);
+            let shared = &prefix[..prefix.iter().zip(earlier).take_while(|(a, b)| a == b).count()];
+            let (mut in_memory, mut copies) = (Vec::new(), Copies::default());
             for key in call.txn.keys_in_memory() {
                 call.limits.charge(VISIT_WORK)?;
-                if call.limits.database.own_name(key).is_some() {
+                if key.starts_with(shared) {
                     copies.add(size_of::<&[u8]>())?;
-                    self.in_memory.push(key);
+                    in_memory.push(key);
                 }
             }
+            *self = Self { shared_prefix: Some(shared.into()), in_memory, is_sorted: false };
             return Ok(&self.in_memory);
-        } else if self.count == 2 {
+        } else if !self.is_sorted {
             // A sort cannot stop when the script's time is up, so it is paid for first.
             call.limits.charge(self.in_memory.len() * 4 * LOOKUP_WORK)?;
             self.in_memory.sort_unstable();
+            self.is_sorted = true;
         }
         let from = &self.in_memory[self.in_memory.partition_point(|&key| key < prefix)..];
         Ok(&from[..from.partition_point(|key| key.starts_with(prefix))])

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use braidstream_log::run::{Entry, Run};
+use braidstream_log::run::{Entry, Line, Run};
 
 use super::Disk;
 use super::cursor::{Cursor, key_after};
@@ -23,6 +23,8 @@ pub const BOOKMARK_BITS: u32 = 23;
 const STEP_ENTRIES: usize = 256;
 /// It ends sooner once it has loaded about this much to get past collections, whose rows may be large.
 const STEP_ROW_BYTES: usize = 4 << 20;
+/// A request has no room for more blocks than about this.
+const MAX_BLOCKS_AHEAD: usize = 32 << 10;
 /// A table forgets its oldest bookmarks past this many, since most belong to scans that were given up.
 const USUAL_BOOKMARKS: usize = 128;
 /// A scan that misses its own shows that they did not, and makes room for one more scan's...
@@ -166,6 +168,23 @@ impl Disk {
             (passed, bytes) = (passed + 1, bytes + entry.key.len() + read_bytes);
         };
         (keys, next)
+    }
+
+    /// Asks for the blocks that steps from this key on will need, as far as keys have the prefix.
+    pub fn read_keys_ahead(&self, from: &[u8], prefix: &[u8]) {
+        let blocks = self.stack.runs().iter().filter(|run| run.block_count() > 0).flat_map(|run| {
+            let indexes = std::iter::successors(Some(run.seek(from, None)), move |&index| {
+                let next = match run.line(index) {
+                    // A step goes from a collection's first row to its last.
+                    Line { key, subkey: Some(_), .. } => run.seek(&key_after(key), None),
+                    _ => index,
+                };
+                Some(next.max(index + 1))
+                    .filter(|&it| it < run.block_count() && run.line(it).key.starts_with(prefix))
+            });
+            indexes.filter(|&it| !run.line(it).is_lone_row).map(move |index| (run, index))
+        });
+        blocks.take(MAX_BLOCKS_AHEAD).for_each(|(run, index)| _ = self.reads.block(run, index));
     }
 
     /// The keys' own entries, from this key on. To skip a key's rows it may load the first and the last,

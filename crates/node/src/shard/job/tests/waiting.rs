@@ -88,6 +88,41 @@ fn a_small_read_does_not_wait_for_all_the_blocks_of_a_large_one() {
     assert!(ahead <= 64, "{ahead} reads of one request go first");
 }
 
+#[test]
+fn a_request_that_runs_out_of_time_leaves_its_many_blocks_to_a_resend() {
+    for (blocks, was_running) in [(1_000, false), (1_000, true), (10, false), (10, true)] {
+        let (mut shard, mut batch) = (shard(), RequestBatch::default());
+        let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
+        shard.slots[0].tables = Some(Tables::new(table));
+        let ticket = Ticket { thread: 0, connection: 0, sequence: 0 };
+        let (partition, may_write, allows_stale, is_keyless, chain, tag) = Default::default();
+        let request =
+            Request { ticket, partition, may_write, allows_stale, is_keyless, chain, tag };
+        batch.push(request, &[]);
+        let queued = Queued::new(Arc::new(batch), 0);
+        let work = Work::Request { queued, is_stale_read: false, is_latest: true };
+        let job = (work, None, lack_of(blocks));
+        let is_read_at = |shard: &mut Shard<ColdClock>, millis: u64| {
+            shard.now = millis * 1_000_000;
+            shard.sweep();
+            shard.reads.iter().any(Read::is_wanted)
+        };
+        if was_running {
+            is_read_at(&mut shard, 1_500);
+            let (tables, outcome) = (shard.slots[0].tables.take().unwrap(), Box::new(job));
+            let (position, change, latest_time) = Default::default();
+            let outcome = Ok(Outcome::LacksBlocks(outcome));
+            let finished = Finished { partition, tables, position, change, latest_time, outcome };
+            shard.take_back(finished, 0, true);
+        } else {
+            shard.await_blocks(partition, job);
+        }
+        assert_eq!(is_read_at(&mut shard, 1_500), blocks > 10);
+        assert_eq!(is_read_at(&mut shard, 2_999), blocks > 10);
+        assert!(!is_read_at(&mut shard, 3_000), "no resend has come");
+    }
+}
+
 /// Which of its jobs `is_wanted`, if each of 1,000 actives has tasks queued and is always due for a
 /// search for overdue keys. `last` comes behind all those tasks.
 fn place_on_a_busy_shard(last: Task<ColdClock>, is_wanted: fn(&Work<ColdClock>) -> bool) -> usize {
