@@ -14,6 +14,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - After bad sectors in the only current log, a forced election loses later writes too if a stale copy wins, if a repair from a peer was cut short, or if the damage is within a catch-up. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
 - An abandoned change of users can undo a later one, if the network delays it and loses its close. No fix exists. [More](../one-order-of-rules.md#what-is-left)
+- BullMQ marks good jobs as failed if it must trim over about 100 MB of finished ones that are on disk, or less on a slow node. [More](new-backlog-on-disk-fails-jobs.md)
 - A switchover moves a key's `PEXPIRETIME` by the link's delay, if that is over 20 ms. [More](k07-080-switchover-moves-expiries.md)
 
 ### Full and hung disks
@@ -117,6 +118,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 ### Commands
 
+- 200,000 fields of a hash that expire together take 7 to 18 s to delete. [More](new-many-fields-expire-slowly.md)
 - After many large elements with names of over about 55 bytes are overwritten or deleted on disk, a listing can meet the limit on blocks, until a merge. [More](new-scan-loads-old-values.md)
 - `INFO` does not count the keys that have an expiry, and shows `expires=-1`. [More](y51-info-miscounts-keys.md)
 

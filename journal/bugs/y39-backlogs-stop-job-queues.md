@@ -14,7 +14,7 @@ RQ trims its finished jobs with one `ZREMRANGEBYSCORE`. With 100,000 of them tha
 
 A record that deletes a range of rows would cost the same for any range. It needs a new kind of row in changes, staged layers, runs, snapshots and `tail`, and was not built.
 
-**What is left.** A change has at most 16 MiB. So a trim fails if the members that go and those that stay both pass that, which with RQ's ids is about 180,000 of each. BullMQ's script fails past about 300,000 surplus jobs.
+**What is left.** A change has at most 16 MiB. So a trim fails if the members that go and those that stay both pass that, which with RQ's ids is about 180,000 of each. BullMQ's script fails past about 300,000 surplus jobs, and sooner [if they are on disk](new-backlog-on-disk-fails-jobs.md).
 
 **Cost.** A trim can hold its partition four times as long as another command. A script of the manual's user can hold it for 7.7 s of CPU, if it deletes 280,000 keys. Past 1.5 s the node answers `AMBIGUOUS`, and refuses that partition's other requests. A gateway hides both.
 
