@@ -16,7 +16,7 @@ Rank 1. Partly fixed. A tester, a model, found it with 40,000 finished jobs of 1
 
 Letting the request go on after its answer would have saved a resend, but later requests of its connection could then overtake it.
 
-The 40,000 jobs then took 1.5 s, and 100,000 under 256 MiB took 4.2 s, in one run each.
+The 40,000 jobs then took 1.5 s, 80,000 under 64 MiB took 7.1 s on shared cores, and 100,000 under 256 MiB took 4.2 s, in one run each. 160,000 still got `AMBIGUOUS`, which we did not trace.
 
 **Cost.** Those blocks take up to 1.5 s longer from the room that all requests share. While the attempts run, the partition's other requests wait: 4 s with the 100,000 jobs.
 
