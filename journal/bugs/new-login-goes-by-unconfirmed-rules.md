@@ -4,7 +4,7 @@ Rank 1. Fixed.
 
 One request went by a user's new rules, and a later one at another node by the old ones.
 
-**Found by** `chaos --edits`, in its first long run, just after a kill of the Raft leader. That run did not yet record which commands they were. Three runs with 140 more faults showed nothing. With Raft's traffic delayed by 15 ms, so that the leader has each edit first, it showed within 250 edits in each of two runs.
+**Found by** `chaos --edits`, in its first long run, just after a kill of the Raft leader. That run did not yet record which commands they were. Three runs with 140 more faults showed nothing. With Raft's traffic delayed by 15 ms, so that the leader has each edit first, it showed within 250 edits in each of four runs, and in none of four after the fix. The two that were read began with an `AUTH` by the new rules. The first run's seed then passed.
 
 **Cause.** A port asks a table whether its rules are current, and then starts the request again. If an edit came in between, the request went by that, though no table had confirmed it. For a pipeline's later requests the gap had no bound.
 

@@ -7,6 +7,8 @@ use braidstream_chaos::lab::network::{Path, Plane};
 use braidstream_peer::{Proxy, Side, Trouble};
 use braidstream_rig::{Rig, Setup, Wire, assert_says, show, stdout_of, until, was_closed};
 use braidstream_seats::Database;
+use braidstream_seats::gateway::GREETING;
+use braidstream_seats::resp::Connection;
 
 use crate::gateway::Gateway;
 
@@ -47,6 +49,25 @@ fn a_sharded_message_reaches_a_node_that_its_gateway_cannot() {
     proxy.trouble(Side::Dialer, Trouble::Cut);
     assert_eq!(publisher.call(&format!("spublish {channel} sold")), "0");
     assert_eq!(subscriber.receive(), format!("smessage {channel} sold"));
+}
+
+/// Such a gateway also sends the message through another node, from which gateways hear it.
+#[test]
+fn what_a_gateway_of_0_8_0_sends_to_a_slots_node_reaches_no_gateway() {
+    const LOCAL_MESSAGES: u8 = 13;
+    let rig = Rig::start(1);
+    let gateway = start_linked(&rig);
+    let [mut direct, mut behind] = [rig.wire(0), gateway.wire()];
+    for subscriber in [&mut direct, &mut behind] {
+        assert_eq!(subscriber.call("ssubscribe a"), "ssubscribe a 1");
+    }
+    let mut old = rig.wire(0);
+    assert_eq!(old.call("braid 'gateway 4'"), "OK");
+    // The frame's length and kind, and a sharded message's flag, channel and payload.
+    old.0.send_raw(&[6, 0, 0, 0, LOCAL_MESSAGES, 1, 1, b'a', 1, b'1']).unwrap();
+    assert_eq!(direct.receive(), "smessage a 1");
+    rig.wire(0).call("spublish a 2");
+    assert_eq!(behind.receive(), "smessage a 2");
 }
 
 #[test]
@@ -193,6 +214,9 @@ fn lose_first_sharded_message(is_cut_before_link: bool) {
         // The gateway must not wait for those nodes, since node 0 is soon taken for dead.
         drop(proxies);
         rig.network.trouble(Trouble::Cut, is_from_node_0);
+        let mut link = Connection::connect(rig.address(0), Duration::from_secs(2)).unwrap();
+        let welcome = link.call(&["BRAID", GREETING]).map(|it| show(&it));
+        assert!(!welcome.is_ok_and(|it| it == "OK"), "it takes a gateway that no peer knows of");
     }
     let command = rig.command_to(0, "gateway --listen 127.0.0.1:0 --threads 1");
     let (start, began) = (thread::spawn(|| Gateway::start_by(command)), Instant::now());
