@@ -329,12 +329,15 @@ impl Memory {
 
     pub fn wants_checkpoint(&self, usage: Usage, store: &Stats) -> bool {
         let mark = match usage.unwritten_bytes {
+            // A round would free little, and have every table begin its eviction anew.
+            unwritten if usage.has_cheap_evictions && !self.is_much(unwritten) => None,
             // What the last round has written may yet make room.
-            _ if usage.has_cheap_evictions => HOLD_SNAPSHOTS_AT,
-            unwritten if unwritten < self.mark(LEAST_ROUND) => LATE_CHECKPOINT_AT,
-            _ => CHECKPOINT_AT,
+            _ if usage.has_cheap_evictions => Some(HOLD_SNAPSHOTS_AT),
+            unwritten if unwritten < self.mark(LEAST_ROUND) => Some(LATE_CHECKPOINT_AT),
+            _ => Some(CHECKPOINT_AT),
         };
-        self.has_reached(mark, usage) || usage.unwritten_bytes > store.round_bytes
+        mark.is_some_and(|it| self.has_reached(it, usage))
+            || usage.unwritten_bytes > store.round_bytes
     }
 
     /// A snapshot is absorbed in memory, so the next waits until earlier ones have been written.
@@ -457,8 +460,10 @@ mod tests {
         let evicting = |held| Usage { has_cheap_evictions: true, ..data(held * GIB) };
         assert_eq!([8, 11, 12, 13].map(|held| memory.eviction_rest(evicting(held))), [20, 8, 4, 0]);
         let wants_checkpoint = |usage| memory.wants_checkpoint(usage, &store);
-        assert!(wants_checkpoint(data(12 * GIB)) && wants_checkpoint(evicting(13)));
-        assert!(!wants_checkpoint(evicting(12)) && !wants_checkpoint(data(11 * GIB)));
+        let writing = |held| Usage { unwritten_bytes: GIB, ..evicting(held) };
+        assert!(wants_checkpoint(data(12 * GIB)) && wants_checkpoint(writing(13)));
+        assert!(!wants_checkpoint(writing(12)) && !wants_checkpoint(data(11 * GIB)));
+        assert!(!wants_checkpoint(Usage { unwritten_bytes: MIB, ..evicting(16) }));
         let store = Stats { round_bytes: 4 * GIB, ..store };
         assert!(
             memory.wants_checkpoint(Usage { unwritten_bytes: 3 * GIB, ..data(11 * GIB) }, &store)

@@ -66,12 +66,21 @@ impl<T: Table> Shard<T> {
         if is_resting {
             return None;
         }
-        let stages = (0..STAGES.len()).take_while(|&stage| STAGES[stage][0] <= allowed);
-        let mut waiting = stages.flat_map(|stage| {
+        let next_at = |stage: usize| {
             let slots = &self.evictions.at_stage[stage];
-            slots.range(after..).chain(slots.range(..after)).map(move |&index| (stage, index))
-        });
-        let (stage, index) = waiting.find(|&(_, index)| self.slots[index].tables.is_some())?;
+            let mut in_turn = slots.range(after..).chain(slots.range(..after));
+            Some((stage, *in_turn.find(|&&index| self.slots[index].tables.is_some())?))
+        };
+        // Each new run sends its table back to the first stage. Rounds follow each other at once when
+        // memory is this short, so the first stages would never end, and no active's holds would go.
+        let is_urgent = allowed >= Unused && self.pressure.eviction_rest == 0;
+        let early = (0..=FIRST_COSTLY_STAGE).take_while(|_| is_urgent).filter_map(next_at);
+        let (stage, index) = match early.min_by_key(|&(_, index)| index.wrapping_sub(after)) {
+            Some((_, index)) => (FIRST_COSTLY_STAGE, index),
+            None => {
+                (0..STAGES.len()).take_while(|&it| STAGES[it][0] <= allowed).find_map(next_at)?
+            }
+        };
         self.evictions.last_slot = index;
         Some((index, Work::Evict(self.eviction_at(stage, index))))
     }

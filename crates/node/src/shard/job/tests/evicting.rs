@@ -123,3 +123,27 @@ fn eviction_goes_before_other_upkeep_only_while_memory_is_short() {
     assert_eq!(tasks_meanwhile(0), 0);
     assert!(tasks_meanwhile(1) >= 8);
 }
+
+#[test]
+fn when_memory_is_short_an_actives_holds_go_however_often_new_runs_come() {
+    let (mut shard, mut orders, settings) = (shard(), Vec::new(), Settings::default());
+    let mut workspace = Workspace::new(Budgets::new(&settings), Spools::in_memory(0), &settings);
+    for partition in [ACTIVE, REPLICA] {
+        let table = ColdClock { stack: Stack::default(), reads: Reads::default() };
+        orders.push((partition, Order::Load { table: Box::new(table), has_failed: false }, 0..0));
+    }
+    let gate = Gate { admission: Admission::Open { tenure: 1, after: 0 }, ..Gate::closed(0) };
+    orders.push((ACTIVE, Order::Gate { gate, ends_tenure: false }, 0..0));
+    let pressure = Pressure { eviction: Some(Unused), ..Pressure::default() };
+    let input = Some(ShardInput::Tasks(Tasks { orders, pressure, ..Tasks::default() }));
+    let (mut host, mut evictions) = (Host { input, ..Host::default() }, Vec::new());
+    for _ in 0..20 {
+        let job = shard.next_job(0, &mut host).expect("the replica has a new run");
+        if let Work::Evict(eviction) = job.work {
+            evictions.push((job.partition, eviction));
+        }
+        shard.finish(job.run(&mut workspace), 0, None);
+        shard.evictions.restart(REPLICA.into());
+    }
+    assert!(evictions.contains(&(ACTIVE, Unused)), "{evictions:?}");
+}
