@@ -538,3 +538,4 @@ These were changed with [the fixes for an overload](bugs/new-overload-starves-th
 ## Two mutations that went unnoticed
 
 `one_of_two_voters_stays…` now also takes the leaving voter's copies away, since those alone had kept its vote. A far link's snapshot window has a new test, `a_snapshot_to_a_far_node_gets_a_larger_window`. Each fails with its mutation.
+`eviction_hurries_as_memory_fills_and_no_round_begins_while_it_can_make_room` asked for a round at 13/16 of the limit with nothing unwritten. [That kept a node full](bugs/new-flat-out-sale-has-errors.md). It now asks for one with a sixteenth unwritten, and for none with 1 MiB.

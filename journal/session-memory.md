@@ -44,3 +44,8 @@ Keeping only the newest run's would still hold all that 0.8.0 has left, until th
 ## Evidence
 
 4,000 new seeds with a gateway applied no write twice. In 1,147 of them a copy logged a request of a session that it had forgotten. Three failed rule W9 on a direct connection, by a fault that "Keep a chain's first refusal that covers reads" has since fixed. In seeds whose copies forget, the checks excuse `AMBIGUOUS`. The other half still allow none. The simulator counts sessions as memory, except where a ballast stands in for them.
+
+## Checked at the end
+
+- Three nodes of 128 MiB that 0.8.0 had filled with replies took writes as soon as the last was upgraded, and their copies were equal.
+- A sale of 40,000 writes/s went through two gateways to four nodes of 256 MiB, with moves, a kill and a drain, and had no error. Nodes took up to 501 MiB of 845, and gateways 81. The whole sale has not run through gateways.

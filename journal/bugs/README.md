@@ -95,8 +95,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 - A boot record on a disk that hangs blocks the node's links. Keep it in memory.
 - A failover under heavy load [can pass 1 s](../earlier-performance.md#through-a-rebalance-and-a-crash) on nodes with no cores to spare. [More](../warm-replicas.md)
 - With 256 MiB or less, a lasting overload can still fill a node's memory, which stops its writes for up to 4 s, and then costs it its actives. [More](new-overload-starves-the-checkpoints.md)
-- Flat out, with no fault, two on-sales of three had `TRYAGAIN`, and one lost connections. Checkpoints fell behind, and a slow verdict followed. It has not been run since [those were fixed](new-overload-starves-the-checkpoints.md). [More](new-flat-out-sale-has-errors.md)
-- With 4,096 partitions and a `memory_limit` of 128 MiB, small runs' indexes can take two thirds of it under load, and the rate falls to a third. [More](y04-dead-indexes-fill-the-memory.md)
+- Flat out, on nodes of one core, one request of an on-sale in 300 gets `TRYAGAIN`. That has no test. [More](new-flat-out-sale-has-errors.md)
+- With 4,096 partitions and a `memory_limit` of 128 MiB, a sale near its best rate can fall to a third of it. [More](y04-dead-indexes-fill-the-memory.md)
 - If its machine becomes overloaded after `demo` has chosen its rate, the rebalance can last as long as the overload, and client errors then fail the demo. [More](new-demo-blames-loans-on-moves.md)
 - On crowded cores, a loaded node's healthy disk can be called slow. So was one, once, in a stall of a disk that all nodes shared. [More](../checks-of-0.7.0.md#the-testers-scripts)
 - Beside a flood of costly scripts in all partitions, other clients' writes have waited 0.44 s, and 0.66 s on too few cores. [More](../full-size-tests.md#noisy-clients-on-080)
@@ -678,10 +678,10 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [`tail` and backups take a lossy `mend` with no warning](new-tail-and-backups-take-a-mend.md) |
 | 2 | Fixed | [A watch of an absent key fails with no change while memory or disk is short](new-watch-fails-when-memory-is-short.md) |
 | 2 | Fixed | [After one full moment, the write budget refuses most writes for good](k28-080-the-budgets-line-never-ends.md) |
-| 2 | Open | [A flat-out sale has errors with no fault](new-flat-out-sale-has-errors.md) |
+| 2 | Partly fixed | [A flat-out sale has errors with no fault](new-flat-out-sale-has-errors.md) |
 | 2 | Fixed | [In an overload, a light client's one large write waits for seconds](new-large-value-waits-in-an-overload.md) |
 | 2 | Fixed | [A starved node keeps its actives](new-starved-node-keeps-its-actives.md) |
-| 2 | Open | [A node at its memory ceiling refuses writes with half of it in use](new-writes-are-refused-at-the-ceiling.md) |
+| 2 | Fixed | [A node at its memory ceiling refuses writes with half of it in use](new-writes-are-refused-at-the-ceiling.md) |
 | 2 | Fixed | [A gateway does not start while any partition waits](new-gateway-needs-every-partition-to-start.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |

@@ -1,6 +1,6 @@
 # A flat-out sale has errors with no fault
 
-Rank 2. Open.
+Rank 2. Partly fixed.
 
 **Found by** [the timing of the fixes after 0.8.0](../cost-of-the-fixes-after-0.8.0.md): `TRYAGAIN` in two runs of three, and 8,192 requests on lost connections in one.
 
@@ -23,4 +23,19 @@ The nodes closed no connection. `bench` itself drops its connections to a node t
 
 **Not known:** whether the verdict is likelier than in 0.8.0, which reached the same debt without one. Only the later builds refused writes that waited for memory. Nothing points to the three commits that were suspected.
 
-It has no test of its own. The cure is a verdict that moves no more than the other nodes can carry.
+**A second cause** showed once [the verdict and the checkpoints' priority](../overload.md) were fixed. One node stayed at its limit for 14 s, with almost nothing unwritten, and its shard was busy though it took no write.
+Eviction goes by stages, and no table begins one until all have finished the last. Each new run sends its table back to the first. A node that is short of memory began a round as soon as the last had ended, so it never reached the actives' holds.
+
+**Fix.** From 13/16 of the limit on, each table evicts all its unused keys in one pass, in its turn. And no round begins for a few unwritten changes while cheap evictions are left.
+The table is from before [eviction also got more turns](new-overload-starves-the-checkpoints.md), and the sale has not run with both.
+
+| That sale, in single runs | Thousand writes/s | Refused for memory | `TRYAGAIN` | The longest gap |
+|---|---|---|---|---|
+| Before, for 60 and 45 s | 72, 93 | 28,793 and 17,952 | 244,634 and 170,171 | 17 s in the second |
+| After | 120 | 0 | 25,042 | 2.2 s |
+
+**What is left.** One request in 300 still gets `TRYAGAIN`. By arithmetic, the load's 32,768 requests gather at the busiest node, whose one core needs over 1.5 s for them while it hurries its checkpoints. That rests on CPU time, and has no test.
+
+**Cost.** Near the limit an active can lose holds from memory while replicas still have some.
+
+**Tests.** `when_memory_is_short_an_actives_holds_go_however_often_new_runs_come` and `eviction_hurries_as_memory_fills_and_no_round_begins_while_it_can_make_room`.
