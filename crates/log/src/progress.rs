@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use crate::Store;
 
-/// A step encodes or writes a few megabytes at most. Only a sick disk makes it take this long.
-const LONG_STEP: Duration = Duration::from_millis(250);
+/// A step encodes or writes a few megabytes at most. A sync that takes this long is slow too.
+const LONG_STEP: Duration = Duration::from_millis(100);
+/// A round waits for a busy table's image for up to about this long.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Such a step is held against the disk for this long, since quick ones come between its writes.
 const REMEMBERED: Duration = Duration::from_secs(1);
 const HUNG_STEP: Duration = Duration::from_millis(750);
@@ -47,7 +49,7 @@ impl Steps {
         let is_slow = longest >= LONG_STEP || is_within(self.long_step_at, REMEMBERED);
         if longest >= HUNG_STEP {
             UpkeepProgress::Hung
-        } else if is_within(self.worked_at, LONG_STEP) && !is_slow {
+        } else if is_within(self.worked_at, LONGEST_PAUSE) && !is_slow {
             UpkeepProgress::Moving
         } else {
             UpkeepProgress::Unclear
@@ -88,7 +90,7 @@ mod tests {
         let start = Instant::now();
         let (mut steps, at) = (Steps::default(), |ms| start + Duration::from_millis(ms));
         steps.begin(at(0));
-        let seen = [100, 300, 800].map(|ms| {
+        let seen = [99, 100, 800].map(|ms| {
             steps.begin(at(ms));
             steps.end(at(ms), true, at(ms));
             steps.progress(at(ms))

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use braidstream_replication::{Incarnation, Millis, NodeId};
 
 use super::view::View;
-use crate::{COPIES, CheckpointProgress, Command, Load, LoadReport, Member, SlowCause, Slowness};
+use crate::{
+    COPIES, CheckpointProgress, Command, Cores, Load, LoadReport, Member, SlowCause, Slowness,
+};
 
 /// When one kind of delay makes a node slow.
 struct Limit {
@@ -32,11 +34,15 @@ fn limit(cause: SlowCause) -> Limit {
 /// which would follow its actives to its peers. So the balancer gets time to move what they can carry.
 fn floor_ms(view: &View, node: NodeId, cause: SlowCause) -> Millis {
     let usual = limit(cause).floor_ms;
+    // If it and most of its peers have idle cores, there is no overload, and its disk holds them up.
+    let has_idle = |node| view.load(node).and_then(|it| it.cores).is_some_and(Cores::are_ample);
+    let idle_peers = || view.nodes.keys().filter(|&&it| it != node && has_idle(it)).count();
+    let is_idle = || has_idle(node) && 2 * idle_peers() >= view.nodes.len();
     match view.vitals(node).map(|it| it.delays.checkpoints) {
         _ if cause != SlowCause::Checkpoints => usual,
-        Some(CheckpointProgress::Moving) => usual * BUSY_ALLOWANCE,
+        Some(CheckpointProgress::Moving) if !is_idle() => usual * BUSY_ALLOWANCE,
         Some(CheckpointProgress::Hung) => HUNG_CHECKPOINTS_MS,
-        Some(CheckpointProgress::Unclear) | None => usual,
+        _ => usual,
     }
 }
 

@@ -390,6 +390,12 @@ fn checkpoints_that_hang_or_never_catch_up_cost_a_node_its_actives_whatever_the_
 }
 
 #[test]
+fn working_checkpoints_that_are_late_beside_idle_cores_cost_a_node_its_actives() {
+    let mut world = with_late_checkpoints(900, 1_000, CheckpointProgress::Moving);
+    world.run_until(900, |world| world.actives_on(0) == 0 && world.all_serve());
+}
+
+#[test]
 fn a_hung_disk_costs_a_node_its_actives_in_time_though_its_peers_have_no_room() {
     let mut world = on_servers(&[110; 3], 0);
     world.run(3_000);
