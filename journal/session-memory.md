@@ -49,3 +49,4 @@ Keeping only the newest run's would still hold all that 0.8.0 has left, until th
 
 - Three nodes of 128 MiB that 0.8.0 had filled with replies took writes as soon as the last was upgraded, and their copies were equal.
 - A sale of 40,000 writes/s went through two gateways to four nodes of 256 MiB, with moves, a kill and a drain, and had no error. Nodes took up to 501 MiB of 845, and gateways 81. The whole sale has not run through gateways.
+- `chaos --nodes 3 --partitions 4096 --memory-limit 256MiB --kinds kill --faults 3 --gateway-starts 100` passed. Nodes took up to 491 MiB of 844, and had their idle size 87 s after the flush. That size is what the tables count: the process keeps free memory.

@@ -16,7 +16,7 @@ These runs came before the balancer's rewrite, and before nodes that evict kept 
 With those, on a quieter machine, the control carried its 62,000 writes/s. After the restart the cluster took 0.82 of that, but with a p99 of 10 s and 47,000 refusals a second, so the backlog had not cleared.
 
 Later, with [partial rounds](y04-dead-indexes-fill-the-memory.md) and [the changes for overloads](../overload.md), the tester's script passed once at 50,000 writes/s, with 0.95 of its control's rate. The backlog had gone 25 s after the start.
-But the next change of hot sections then overloaded one node, which refused 10,000 requests a second, and the control's did not. It was not run at 62,000.
+But the next change of hot sections then overloaded one node, which refused 10,000 requests a second, and the control's did not. At 62,000 it still fails, with 0.75 of the control's rate and 52,000 refusals a second.
 
 **What failed.** [Handing actives back before the catch-up has ended](../returns.md#what-did-not-pay) moved the overload to the returned node.
 
