@@ -619,7 +619,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Partly fixed | [A healthy node loses all its actives](k25-080-slow-verdict-takes-all-actives.md) |
 | 2 | Open | [One restart leaves a backlog](k26-080-restart-leaves-a-backlog.md) |
 | 2 | Open | [Moves between busy nodes take twenty times as long](k29-080-moves-without-room-are-slow.md) |
-| 2 | Partly fixed | [After 64 missed elections, rollback is not exact](k48-080-sixty-four-elections.md) |
+| 2 | Open | [After 64 missed elections, rollback is not exact](k48-080-sixty-four-elections.md) |
 | 2 | Fixed | [A stopping node exits before its clients have heard](k49-080-node-exits-before-clients-hear.md) |
 | 2 | Partly fixed | [A library that a node cannot recognise misses keys](l14-nameless-library-misses-keys.md) |
 | 2 | Fixed | [`restore --until` missed a time that came again while the machines were off](l15-time-came-again-while-off.md) |

@@ -246,49 +246,6 @@ fn a_lost_site_with_its_own_certificates_lists_its_lost_writes_and_follows() {
 }
 
 #[test]
-fn a_standby_and_tail_go_on_however_many_restarts_of_one_node_they_have_missed() {
-    let (mut source, standby) = start_both(setup(3), setup(1));
-    source.say("MSET {a}kept ada {a}refunded bob");
-    let follower = follow(&source, &standby);
-    let mut tail = Process::spawn(source.command("tail --output lines")).unwrap();
-    catch_up(&standby);
-    until("tail has a position", || {
-        source.path("lines").exists() && source.read("lines").contains("bob")
-    });
-    tail.signal(rustix::process::Signal::TERM).unwrap();
-    assert!(exit_of(&mut tail).success());
-    drop(follower);
-
-    source.say("DEL {a}refunded");
-    let partition = source.partition_of("{a}");
-    let has_forgotten = |rig: &Rig| {
-        rig.cluster.admin().branches(&[(partition, 10)]).is_ok_and(|found| found == [None])
-    };
-    (0..10).for_each(|_| drop(source.say("INCR {a}later")));
-    // Otherwise its actives would return to it half a minute after its last start.
-    source.run("drain 2");
-    while !has_forgotten(&source) {
-        let before = source.status().map.assignment(partition).unwrap().epoch;
-        source.cluster.kill(2).unwrap();
-        source.cluster.start(2).unwrap();
-        source.wait_until(|status| {
-            let now = status.map.assignment(partition).unwrap();
-            now.epoch > before && now.active.is_some() && now.excluded.is_empty()
-        });
-    }
-    source.disconnect();
-    source.settle();
-    source.say("SET {a}sold eve");
-    let _follower = follow(&source, &standby);
-    catch_up(&standby);
-    assert_equal(&source, &standby);
-    let before = source.read("lines").len();
-    let _tail = Process::spawn(source.command("tail --output lines")).unwrap();
-    until("tail goes on", || source.read("lines").contains("eve"));
-    assert!(!source.read("lines")[before..].contains("ada"), "it has started again");
-}
-
-#[test]
 fn after_more_elections_than_a_copy_remembers_a_standby_asks_and_the_rest_go_on() {
     let (mut source, standby) = start_both(setup(1), setup(1));
     source.say("MSET {a}kept ada {a}refunded bob");

@@ -38,8 +38,6 @@ pub(crate) struct Copy<S: State> {
     /// The first and last epoch of this incarnation's latest run as active, in which no other
     /// node's records came between its own.
     pub reign: (Epoch, Epoch),
-    /// That of its last branch, when it was last elected or in step in this incarnation.
-    pub live_tag: Option<u64>,
     /// Streams that ended in a row, which sets the back-off.
     pub failures: u32,
     pub catch_up_bytes: u64,

@@ -5,17 +5,15 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Reader, put_varint};
 use crate::{Epoch, Malformed, Seqno};
 
-/// How many committed branches a copy remembers. Only its [tag](HistoryId::tag) tells an older one.
+/// How many committed branches a copy remembers. A consumer from before them gets a full image.
 pub const REMEMBERED_BRANCHES: usize = 64;
 
-/// Names one epoch's run of records. The tag tells apart clusters that reused an epoch.
+/// Names one epoch's run of records. The random tag tells apart clusters that reused an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryId {
     /// The epoch whose active wrote the records.
     pub epoch: Epoch,
-    /// That of the branch before, if the election cannot have lost a commit. Otherwise it is new, from
-    /// [`Identity::random`](crate::Identity::random). So a log has all that was committed in the earlier
-    /// branches with its tags (rule S11).
+    /// From [`Identity::random`](crate::Identity::random).
     pub tag: u64,
 }
 
@@ -51,7 +49,7 @@ impl History {
 
     /// The epoch in which the record at `seqno` was written, if that is remembered.
     pub fn epoch_at(&self, seqno: Seqno) -> Option<Epoch> {
-        self.branch_at(seqno).map(|branch| branch.id.epoch)
+        self.0.iter().rev().find(|branch| branch.first <= seqno).map(|branch| branch.id.epoch)
     }
 
     /// The history of the log's first `seqno` records.
@@ -68,22 +66,6 @@ impl History {
             (other.0[other_index] == *branch)
                 .then(|| self.end_of(index, last).min(other.end_of(other_index, other_last)))
         })
-    }
-
-    /// Whether the log has a record that was committed at `seqno` on `branch`, though it has forgotten that.
-    pub(crate) fn vouches_for(&self, branch: HistoryId, seqno: Seqno) -> bool {
-        self.0.first().is_some_and(|oldest| {
-            oldest.id.tag == branch.tag && oldest.id.epoch > branch.epoch && oldest.first > seqno
-        })
-    }
-
-    pub(crate) fn last_tag(&self) -> Option<u64> {
-        self.0.last().map(|branch| branch.id.tag)
-    }
-
-    /// The branch that the record at `seqno` is on, if that is remembered.
-    pub fn branch_at(&self, seqno: Seqno) -> Option<Branch> {
-        self.0.iter().rfind(|branch| branch.first <= seqno).copied()
     }
 
     fn end_of(&self, index: usize, last: Seqno) -> Seqno {

@@ -159,13 +159,6 @@ impl<T: Table> Admin<T> {
                     branches.await.flatten().context("partitions are changing hands")?,
                 )
             }
-            Request::ForgottenBranches(records) => {
-                self.checked(records.iter().map(|&(partition, ..)| partition).collect())?;
-                let branches = call(&self.outbox, move |node, _| node.forgotten_branches(&records));
-                Response::Branches(
-                    branches.await.flatten().context("partitions are changing hands")?,
-                )
-            }
             Request::StandbyLag { turn, last_forced, lag_ms } => {
                 self.standby_lag.note(turn, last_forced, lag_ms);
                 Response::Done

@@ -42,35 +42,32 @@ impl Cluster {
 
     /// Whether each of these places, one for each partition, is in this cluster's logs.
     pub fn has_places(&self, places: &[Option<Place>]) -> Result<Vec<bool>> {
-        retry(|| self.has_places_among(places, |_| true)).with_context(|| self.name())
+        let seqnos = places.iter().map(|it| it.map_or(0, |place| place.seqno));
+        let found = self.places_at(seqnos)?;
+        Ok(places
+            .iter()
+            .zip(found)
+            .map(|(place, found)| place.is_some() && *place == found)
+            .collect())
     }
 
     /// The same, but partitions that have no active pass. Their streams will show if they should not have.
     pub fn may_have_places(&self, places: &[Option<Place>]) -> Result<Vec<bool>> {
         retry(|| {
             let map = self.admin.status()?.map;
-            let is_served = |id| {
-                map.partition(id).and_then(|it| it.active()).is_some_and(|node| map.is_alive(node))
-            };
-            self.has_places_among(places, is_served)
+            let served = map
+                .partitions()
+                .filter(|(_, it)| it.active().is_some_and(|node| map.is_alive(node)));
+            let asked =
+                Vec::from_iter(served.filter_map(|(id, _)| Some((id, places[usize::from(id)]?))));
+            let records = Vec::from_iter(asked.iter().map(|(id, place)| (*id, place.seqno)));
+            let mut passes = Vec::from_iter(places.iter().map(Option::is_some));
+            for ((id, place), branch) in asked.into_iter().zip(self.admin.branches(&records)?) {
+                passes[usize::from(id)] = branch == Some(place.branch);
+            }
+            Ok(passes)
         })
         .with_context(|| self.name())
-    }
-
-    /// Any place passes in a partition that is not asked.
-    fn has_places_among(
-        &self,
-        places: &[Option<Place>],
-        is_asked: impl Fn(PartitionId) -> bool,
-    ) -> Result<Vec<bool>> {
-        let asked = (0..=PartitionId::MAX).zip(places).filter(|&(id, _)| is_asked(id));
-        let record = |(id, place): (_, &Option<Place>)| place.map(|it| (id, it.seqno, it.branch));
-        let records = Vec::from_iter(asked.filter_map(record));
-        let mut passes = Vec::from_iter(places.iter().map(Option::is_some));
-        for (&(id, ..), is_there) in records.iter().zip(self.admin.has_records(&records)?) {
-            passes[usize::from(id)] = is_there;
-        }
-        Ok(passes)
     }
 
     /// For one seqno of each partition.

@@ -240,7 +240,7 @@ impl Pair {
         // A source that went back looks the same, and the standby then has the only copy.
         require!(
             forgotten.is_empty() || accepts_loss,
-            "{} partitions have had a restart of all copies and over {REMEMBERED_BRANCHES} elections since they were last \
+            "{} partitions have had over {REMEMBERED_BRANCHES} elections since they were last \
              followed, so the source cannot show that it has the standby's writes. Unless it was \
              put back to old data folders since, `standby follow --accept-data-loss` loses nothing",
             forgotten.len()

@@ -687,22 +687,9 @@ impl<T: Table> Node<T> {
     pub fn branches(&self, records: &[(PartitionId, Seqno)]) -> Option<Vec<Option<Branch>>> {
         let replicator = Some(&self.replicator).filter(|it| it.is_loaded())?;
         let branch = |&(partition, seqno): &(PartitionId, Seqno)| {
-            let branch = replicator.history(partition).branch_at(seqno);
-            let branch = branch.filter(|_| seqno <= replicator.last_seqno(partition));
+            let branch = replicator.history(partition).0.iter().rfind(|it| it.first <= seqno);
+            let branch = branch.copied().filter(|_| seqno <= replicator.last_seqno(partition));
             replicator.is_active(partition).then_some(branch)
-        };
-        records.iter().map(branch).collect()
-    }
-
-    /// The same for forgotten branches: each is given back if the log vouches for it.
-    pub fn forgotten_branches(
-        &self,
-        records: &[(PartitionId, Seqno, Branch)],
-    ) -> Option<Vec<Option<Branch>>> {
-        let replicator = Some(&self.replicator).filter(|it| it.is_loaded())?;
-        let branch = |&(partition, seqno, branch): &(PartitionId, Seqno, Branch)| {
-            let is_kept = replicator.vouches_for(partition, branch.id, seqno);
-            replicator.is_active(partition).then_some(is_kept.then_some(branch))
         };
         records.iter().map(branch).collect()
     }

@@ -385,7 +385,6 @@ impl<S: State> Replicator<S> {
         if inbound.log_end.is_some_and(|log_end| synced >= log_end) {
             self.have_proofs_changed |= !copy.is_proven;
             (copy.is_proven, copy.has_caught_up, copy.declined) = (true, true, None);
-            copy.live_tag = copy.stored.log.history().last_tag();
         }
     }
 

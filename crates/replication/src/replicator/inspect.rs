@@ -6,8 +6,8 @@ use super::Replicator;
 use crate::copy::Role;
 use crate::link::Link;
 use crate::{
-    Assignment, Epoch, History, HistoryId, Incarnation, LinkId, Millis, NodeId, PartitionId,
-    Position, Progress, Seqno, State,
+    Assignment, Epoch, History, Incarnation, LinkId, Millis, NodeId, PartitionId, Position,
+    Progress, Seqno, State,
 };
 
 /// Totals since the replicator was made.
@@ -124,14 +124,6 @@ impl<S: State> Replicator<S> {
     #[inline]
     pub fn epoch(&self, partition: PartitionId) -> Epoch {
         self.copy(partition).stored.promised
-    }
-
-    /// Whether the log has a record that was committed at `seqno` on a `branch` that it has forgotten
-    /// (rule S11). Version 0.8.0 can use a tag again after a forced election.
-    pub fn vouches_for(&self, partition: PartitionId, branch: HistoryId, seqno: Seqno) -> bool {
-        let copy = self.copy(partition);
-        branch.epoch >= copy.assignment.forced_epoch
-            && copy.stored.log.history().vouches_for(branch, seqno)
     }
 
     /// The seqno of the copy's last record, committed or not.

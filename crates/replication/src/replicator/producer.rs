@@ -125,13 +125,10 @@ impl<S: State> Replicator<S> {
             return Err((EndReason::NotActive, 0));
         }
         let (history, last) = (copy.stored.log.history(), copy.stored.log.last());
-        let committed = open.history.branch_at(open.commit).map(|branch| branch.id);
-        let is_from_before = committed.is_some_and(|it| history.starts_after(it.epoch));
+        let is_from_before =
+            open.history.epoch_at(open.commit).is_some_and(|it| history.starts_after(it));
         let (kept, prefix) = match history.shared_seqno(last, &open.history, open.last) {
             Some(shared) => (shared, Prefix::Shared),
-            None if committed.is_some_and(|it| self.vouches_for(partition, it, open.commit)) => {
-                (open.commit, Prefix::Shared)
-            }
             // A snapshot alone would not tell an observer that what it passed on may be gone.
             None if is_from_before && peer < FIRST_OBSERVER_ID => {
                 (open.commit.min(history.forgotten_up_to()), Prefix::Unknown)

@@ -103,12 +103,7 @@ impl<S: State> Replicator<S> {
         }
         let is_same_reign = last_epoch > 0 && copy.reign.1 == last_epoch;
         copy.reign = (if is_same_reign { copy.reign.0 } else { epoch }, epoch);
-        // A log that was only loaded may be an old disk's, and a forced election may have lost commits.
-        let is_unbroken = copy.live_tag == copy.stored.log.history().last_tag()
-            && last_epoch >= copy.assignment.forced_epoch;
-        let new_tag = self.identity.random.wrapping_add(epoch << 16) ^ u64::from(partition);
-        let tag = *copy.live_tag.insert(copy.live_tag.filter(|_| is_unbroken).unwrap_or(new_tag));
-        let id = HistoryId { epoch, tag };
+        let id = HistoryId { epoch, tag: self.identity.random ^ u64::from(partition) };
         let salvaged = copy.stored.take_salvaged(copy.assignment.forced_epoch);
         let log = &mut copy.stored.log;
         log.append(Record::Branch(id));

@@ -95,8 +95,6 @@ pub enum Request {
     Site,
     /// Gives [`Response::Branches`]: those of these records, in the actives here.
     Branches(Vec<(PartitionId, Seqno)>),
-    /// The same, for committed records whose branches may be forgotten. It needs cluster version 4.
-    ForgottenBranches(Vec<(PartitionId, Seqno, Branch)>),
     /// Gives [`Response::Done`]. A follower says how far behind this standby is.
     StandbyLag {
         turn: u64,
@@ -209,7 +207,6 @@ impl Request {
                     | Self::Remains
                     | Self::Site
                     | Self::Branches(_)
-                    | Self::ForgottenBranches(_)
                     | Self::StandbyLag { .. }
                     | Self::BadRanges { .. }
                     | Self::Excerpt { .. }

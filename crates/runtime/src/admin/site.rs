@@ -14,7 +14,6 @@ use crate::admin::{Admin, ClusterStatus, NodeState, Operation, Request};
 
 /// `status` lists a standby that is further behind among its problems.
 const LAG_LIMIT: Duration = Duration::from_secs(30);
-const FIRST_VERSION_WITH_KEPT_TAGS: u32 = 4;
 
 /// The part of a map that is about sites. It is small, and quick to fetch over a long link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,37 +168,15 @@ impl Admin {
 
     /// The branch that each record is on, in its active's log. `None` if that has no such record.
     pub fn branches(&self, records: &[(PartitionId, Seqno)]) -> Result<Vec<Option<Branch>>> {
-        self.ask_actives(&self.status_of_the_living(false)?, records, |it| it.0, Request::Branches)
-    }
-
-    /// Whether each active's log has the record that was committed at this seqno, on this branch.
-    pub fn has_records(&self, records: &[(PartitionId, Seqno, Branch)]) -> Result<Vec<bool>> {
         let status = self.status_of_the_living(false)?;
-        let places =
-            Vec::from_iter(records.iter().map(|&(partition, seqno, _)| (partition, seqno)));
-        let mut found = self.ask_actives(&status, &places, |it| it.0, Request::Branches)?;
-        if status.map.cluster_version() >= FIRST_VERSION_WITH_KEPT_TAGS && found.contains(&None) {
-            let old = self.ask_actives(&status, records, |it| it.0, Request::ForgottenBranches)?;
-            found.iter_mut().zip(old).for_each(|(found, old)| *found = found.or(old));
-        }
-        Ok(records.iter().zip(found).map(|(record, found)| found == Some(record.2)).collect())
-    }
-
-    fn ask_actives<R: Copy + Sync>(
-        &self,
-        status: &ClusterStatus,
-        records: &[R],
-        partition_of: fn(&R) -> PartitionId,
-        request: fn(Vec<R>) -> Request,
-    ) -> Result<Vec<Option<Branch>>> {
         let mut shares = BTreeMap::<NodeId, Vec<usize>>::new();
-        for (index, partition) in records.iter().map(partition_of).enumerate() {
+        for (index, &(partition, _)) in records.iter().enumerate() {
             let active = status.map.partition(partition).and_then(|it| it.active());
             let active = active.with_context(|| format!("partition {partition} has no active"))?;
             shares.entry(active).or_default().push(index);
         }
         let answers = in_parallel(&shares, |(&node, indexes)| {
-            let request = request(indexes.iter().map(|&it| records[it]).collect());
+            let request = Request::Branches(indexes.iter().map(|&it| records[it]).collect());
             let address = status.address_of(node).context("an active is not a member")?;
             self.call::<Vec<Option<Branch>>>(&address, &request, SLOW_TIMEOUT)
         });

@@ -152,9 +152,7 @@ impl World {
                 Response::Marked(partitions)
             }
             Request::Site | Request::Branches(_) | Request::StandbyLag { .. } => return None,
-            Request::EditTurn | Request::EditUsers(_) | Request::ForgottenBranches(_) => {
-                return None;
-            }
+            Request::EditTurn | Request::EditUsers(_) => return None,
             Request::DigestEffort => {
                 self.effort += i64::from(self.large.values().any(|&it| it > self.effort));
                 Response::Millis(self.effort)
