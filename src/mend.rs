@@ -124,6 +124,11 @@ fn mend(
     let others = Vec::from_iter(holders.filter(|&node| node != active));
     let (mut pages, mut suppliers) = (None, Vec::new());
     for &other in &others {
+        // It may only hang, and a large copy's answer is awaited for an hour.
+        if status.node(other).is_none_or(|it| it.state == NodeState::Down) {
+            print(&format!("  node {other} is down"))?;
+            continue;
+        }
         let brought = admin.bring_excerpt((&address(other)?, &own), partition, &ranges, &mut pages);
         let outcome = brought.and_then(|()| {
             suppliers.push(other);

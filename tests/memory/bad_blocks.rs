@@ -185,6 +185,19 @@ fn a_change_that_needed_a_bad_block_costs_no_other_key() {
 }
 
 #[test]
+fn mend_does_not_wait_for_a_copy_whose_node_hangs() {
+    let mut rig = sold_without_node_2(&[]);
+    (0..2).for_each(|node| spoil(&rig, node, &key(100)));
+    start_until_failed(&mut rig, &[0, 1], 2);
+    // Like a process that is paused, it takes connections and answers none.
+    let _hung = std::net::TcpListener::bind(rig.address(2)).unwrap();
+    let mend = rig.command("mend");
+    let mend = std::thread::spawn(|| braidstream_rig::outcome(mend));
+    braidstream_rig::until("it ends", || mend.is_finished());
+    assert_says(&mend.join().unwrap().unwrap_err(), "node 2 is down");
+}
+
+#[test]
 fn two_copies_with_different_bad_blocks_mend_each_other() {
     let mut rig = sold_without_node_2(&[]);
     [(0, &*key(100)), (0, "block:a/10"), (0, "plan"), (1, &key(500)), (1, "block:c/20")]
