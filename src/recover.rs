@@ -20,6 +20,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A survivor may be silent for this long, which is enough for a restart.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const LINEAGE_DIGITS: usize = 16;
+/// Enough for the elections that new links bring about.
+const SETTLING_PAUSE: Duration = Duration::from_secs(1);
 const MIN_LINEAGE_DIGITS: usize = 4;
 
 #[derive(clap::Args)]
@@ -249,8 +251,12 @@ fn finish(admin: &Admin, plan: &RecoveryPlan, lineage: LineageId, may_force: boo
         }
         force::carry_out(admin, forcing)
     };
-    // The copies are still settling, so the losses can change under a first attempt.
-    attempt().or_else(|_| attempt())
+    // The copies are still settling, so the list can change under an attempt.
+    let again = |_| {
+        sleep(SETTLING_PAUSE);
+        attempt()
+    };
+    attempt().or_else(again).or_else(again).or_else(again)
 }
 
 /// Waits until the elections have gone as far as they can unforced. Returns what still waits.
