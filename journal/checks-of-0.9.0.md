@@ -23,6 +23,8 @@ Every tester was a model that had written none of the code, and ran real process
 | Job queues, and commands on disk | 6, three of them new or worse | 643,000 commands matched Valkey through 28 faults. 49,000 jobs through 16 stops of gateways. |
 | Fixes of the salvage, `mend` and sites | 6, two of them new | 61 salvages, 34 mends, and 17 switchovers beside a silent node |
 | Fixes of edits, subscribers and stops | 5, four of them new | 271,000 messages, and 295,000 writes through stops |
+| Fixes of overload and memory | 1, new | 5.3 million reads through 76 power cuts, kills and disk errors. 11,181 pipelines kept their order. |
+| Fixes of K48, `mend` and logins | 3. Two were new losses, so [that fix was undone](bugs/k48-080-sixty-four-elections.md). | 14 salvages, and 5,500 denied pipelines |
 
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 
@@ -39,6 +41,7 @@ On a quiet machine the demo's figures were like 0.8.0's, in one run each: a p99 
 | Data, 6000000 to 6019999 | When about half of the first fixes had landed | 6003815, 6010260 |
 | Data, 7100000 to 7106999 | `ca2fc497` | 7105589 |
 | Data, 8000000 to 8099999 | `1c25f71d` | 8003800, 8010113, 8066693, 8093633 |
+| Data, 8200000 to 8219999 | `13cb5f1c` | 8200190, 8203701, 8207755, 8217917 |
 | Control plane, 3000000 to 3081999 | `545fdb96` | 3052596 |
 | Standby, 0 to 19999 | `545fdb96` | None |
 
@@ -49,6 +52,9 @@ None lost a write. A seed is another run on other code, so 6003815 and 6010260 w
 | 8003800 | A read got the `OOM` of a later write. | [Fixed](bugs/new-read-gets-oom.md) |
 | 8010113, 8066693, 8093633 | A machine boots 130 to 370 ms behind. Its links are so slow that the answers do not refute that, and it confirms its clock by waiting. Two others then boot, and go back to it. In the last seed that first showed in a change's time. | Holds end late by that much. It is [the kind of 37925](clock-limits.md#why-those-three-cannot-end-on-time), which has an expected failure. |
 | 7105589 | One machine freezes for 376 ms. A second boots and hears it. The first then loses power, the third boots, and the two go back to the first's last answer. | [The same limit](boots-beside-a-lost-clock.md#late-ends). The check excuses a frozen survivor only while it runs, and we left it so. |
+| 8200190, 8207755 | A machine whose clock is about 90 ms behind counts as running, and others boot beside it. | [A limit](clock-limits.md#the-proofs), by a quick reading of the clocks alone |
+| 8203701 | All machines boot through a step of 337 ms, and go back 12 to 27 ms too far. A reply that takes a hold is then not explained. Its values are right, so we infer that the hold starts some milliseconds before it was sent. | [The kind of 5000005214](clock-limits.md#earlier-seeds) |
+| 8217917 | A removed node is started again, blank, and a client asks it during a run of planned changes. It gets `TRYAGAIN`. | The simulator's client should not ask a node that is no member. We left it so. |
 | 3052596 | During `found`, the founder that campaigns is cut off, and restarts with an older disk. The other two then wait for a leader, it waits for them, and `found` says that the cluster exists. | Open. By our reading those two have voted, but have no entry. No write has been taken, so emptying all three should end it. It was not shown on real processes. |
 
 Seed 5001396 of an earlier search ended with a bad block that was not replaced.
@@ -57,7 +63,7 @@ Seed 5001396 of an earlier search ended with a bad block that was not replaced.
 
 Sixteen entries named a crate that does not exist, so they could never have been noticed. `scripts/mutations --check` now finds each entry's test.
 
-109 ran on `1c25f71d`: those that name a test and were new since 0.8.0, had never run, or had gone unnoticed. **Five went unnoticed:** F5's sole voter and S7's window, as before, and one each of W8, C3 and G4. Thirteen new ones that only a simulator can notice have not run.
+109 ran on `1c25f71d`: those that name a test and were new since 0.8.0, had never run, or had gone unnoticed. **Five went unnoticed:** F5's sole voter and S7's window, as before, and one each of W8, C3 and G4. Each now has a test that notices it. Thirteen new ones that only a simulator can notice have not run, nor have most that were added since.
 
 ## Leads
 

@@ -539,3 +539,17 @@ These were changed with [the fixes for an overload](bugs/new-overload-starves-th
 
 `one_of_two_voters_stays…` now also takes the leaving voter's copies away, since those alone had kept its vote. A far link's snapshot window has a new test, `a_snapshot_to_a_far_node_gets_a_larger_window`. Each fails with its mutation.
 `eviction_hurries_as_memory_fills_and_no_round_begins_while_it_can_make_room` asked for a round at 13/16 of the limit with nothing unwritten. [That kept a node full](bugs/new-flat-out-sale-has-errors.md). It now asks for one with a sixteenth unwritten, and for none with 1 MiB.
+
+## Second readings of the later fixes
+
+Four testers, all models, read the tests that the fixes after `1c25f71d` changed. Those that are not named here were as strict, or stricter.
+
+| Test | Verdict |
+|---|---|
+| `scans_go_on…` | **Looser**: 60 rounds, not 30 |
+| `a_gateway_does_not_choose…`, `…only_an_empty_site` | Their demand is reversed, since a gateway now waits. |
+| `a_slow_verdict_moves…` | **Narrower**: it covers only checkpoints that keep moving. |
+| `equal_machines_near…` | **Looser** than at first: 60 handovers, not none |
+| `the_tables_leave_room…` | A stricter demand, under another load |
+| `a_mended_copy_gives_way…` | Replaced, and **its case of a failed active is gone** |
+| `info_counts_the_keys…`, `a_collection_is_put_together…`, and the cut before a gateway's link | Looser or able to pass in vain. All three were tightened afterwards. |

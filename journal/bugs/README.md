@@ -13,8 +13,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - After bad sectors in the only current log, a forced election loses later writes too if a stale copy wins, if a repair from a peer was cut short, or if the damage is within a catch-up. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- An abandoned change of users can undo a later one, if the network delays it and loses its close. No fix exists. [More](../one-order-of-rules.md#what-is-left)
+- An abandoned change of users can undo a later one, if its close is lost, and the network delays it or the later one follows within about a second. [More](../one-order-of-rules.md#what-is-left)
 - BullMQ marks good jobs as failed if it must trim over about 100 MB of finished ones that are on disk, or less on a slow node. [More](new-backlog-on-disk-fails-jobs.md)
+- A planned stop can cut a pipeline that pauses for 5 s, or for 250 ms after one short command. redis-py then repeats its first part. [More](new-stop-cuts-a-pipeline.md)
 - A switchover moves a key's `PEXPIRETIME` by the link's delay, if that is over 20 ms. [More](k07-080-switchover-moves-expiries.md)
 
 ### Full and hung disks

@@ -1,6 +1,6 @@
 # A planned stop cuts a pipeline, and redis-py repeats its first part
 
-Rank 1. Fixed. A tester, a model, found it in the fix of [Y30](y30-stop-drops-replies.md).
+Rank 1. Fixed, but for [long pauses](../stopping.md#a-sender-that-pauses). A tester, a model, found it in the fix of [Y30](y30-stop-drops-replies.md).
 
 **How it showed.** Stock redis-py clients sent pipelines of 1,000 `INCR`s through a gateway's stop. 45 of 160 had up to 984 applied twice, and saw no error. In 0.8.0, 2 of 96 did.
 
