@@ -463,7 +463,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [The replies that nodes keep for a gateway fill them](y01-gateway-replies-fill-the-nodes.md) |
 | 1 | Fixed | [Unfinished TLS handshakes take a node past its bound](y02-unfinished-handshakes.md) |
 | 1 | Fixed | [One `FUNCTION LOAD` stops Raft](y12-one-library-stops-raft.md) |
-| 1 | Fixed | [A late load or `SETUSER` undoes a later one](y13-late-edit-undoes-a-later-one.md) |
+| 1 | Partly fixed | [A late load or `SETUSER` undoes a later one](y13-late-edit-undoes-a-later-one.md) |
 | 1 | Fixed | [A deleted user makes itself again, or replaces the functions](y14-deleted-user-edits.md) |
 | 1 | Fixed | [A withdrawn password or user is still served](y15-old-rules-are-served.md) |
 | 1 | Fixed | [A user of database 0 reads every database](y16-bulk-reads-cross-databases.md) |
@@ -506,12 +506,12 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A hold ends early by a whole freeze](y80-hold-ends-early-after-a-freeze.md) |
 | 1 | Partly fixed | [Holds end seconds late after two machines boot](y81-holds-end-late-after-reboots.md) |
 | 1 | Fixed | [A replica's restart hides keyspace events](new-replica-restart-hides-events.md) |
-| 1 | Fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
+| 1 | Partly fixed | [A planned stop cuts a pipeline, and redis-py repeats its first part](new-stop-cuts-a-pipeline.md) |
 | 1 | Fixed | [Two switchovers to different standbys leave two sites selling](new-two-switchovers-leave-two-sellers.md) |
 | 1 | Fixed | [`flush` deleted a hash that was written after it began](new-flush-deletes-a-written-hash.md) |
 | 1 | Fixed | [A move of the active cuts the salvage short](new-hand-over-cuts-the-salvage.md) |
 | 1 | Fixed | [The salvage drops the confirmation of an older hold](new-salvage-drops-a-confirmed-hold.md) |
-| 1 | Partly fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
+| 1 | Fixed | [A gateway that reaches only an empty site sells there](new-gateway-reaches-only-an-empty-site.md) |
 | 1 | Fixed | [A partition that is mended while it unpacks sells half a snapshot](new-mend-while-a-promoted-site-unpacks.md) |
 | 1 | Fixed | [A recovered site that was promoted last is outranked](new-recovered-site-is-outranked.md) |
 | 2 | Fixed | [One emptied disk stops a partition whose other copy was never filled](new-unfilled-copy-counts-as-lost.md) |
@@ -613,7 +613,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A request that has waited can find a hold beside a write from after its end](new-waiting-request-sees-an-ended-hold.md) |
 | 2 | Fixed | [A third node that starts just as it is removed never leaves](new-withdrawn-node-cannot-leave.md) |
 | 2 | Fixed | [`mend` fetched a collection only whole](k02-080-mend-takes-collections-whole.md) |
-| 2 | Open | [A switchover moves an expiry by the link's delay](k07-080-switchover-moves-expiries.md) |
+| 2 | Partly fixed | [A switchover moves an expiry by the link's delay](k07-080-switchover-moves-expiries.md) |
 | 2 | Partly fixed | [Messages on channels named like events, and sharded ones that pass](k14-080-messages-missed-in-silence.md) |
 | 2 | Fixed | [Some cached replies are never invalidated](k15-080-cached-replies-never-invalidated.md) |
 | 2 | Fixed | [A second manifest that could not be renamed stopped its node](k19-080-second-manifest-that-keeps-its-name.md) |
@@ -626,6 +626,19 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [`restore --until` missed a time that came again while the machines were off](l15-time-came-again-while-off.md) |
 | 1 | Partly fixed | [A gateway's planned stop ends busy workers, and loses Celery's jobs](new-gateway-stop-ends-arq-workers.md) |
 | 1 | Fixed | [A gateway's stop makes redis-py repeat a pipeline with two waits](new-stop-repeats-a-pipeline-behind-a-wait.md) |
+| 1 | Partly fixed | [BullMQ fails good jobs when the backlog that it trims is on disk](new-backlog-on-disk-fails-jobs.md) |
+| 1 | Fixed | [Edits that are followed by more input have wrong dates](new-edits-have-wrong-dates.md) |
+| 1 | Fixed | [A kept tag let a diverged copy or follower go on](new-kept-tag-hides-a-divergence.md) |
+| 1 | Fixed | [The site that was promoted last was outranked, and a gateway sold its seats again](new-last-promotion-is-outranked.md) |
+| 1 | Fixed | [A login goes by an edit that most members lack](new-login-goes-by-unconfirmed-rules.md) |
+| 1 | Fixed | [In mid-upgrade, `mend` took a source's lost keys from its standby too](new-mend-in-an-upgrade-empties-the-standby.md) |
+| 1 | Fixed | [The only sound copy was ignored by `mend`, and then emptied itself](new-mended-copy-is-thrown-away.md) |
+| 1 | Fixed | [A removed node accepts a withdrawn password](new-removed-node-takes-old-passwords.md) |
+| 1 | Fixed | [The salvage left out snapshots, closed sites, and all after an earlier repair](new-salvage-leaves-out-parts-of-the-log.md) |
+| 1 | Open | [A stale copy wins over the salvage, and the last sales are lost](new-salvage-loses-to-a-stale-copy.md) |
+| 1 | Fixed | [A script's `KEYS` fails beside many keys, in memory or on disk](new-scripts-keys-do-not-scale.md) |
+| 1 | Fixed | [A second follower cut the list of lost writes](new-second-follower-cuts-the-lost-writes.md) |
+| 1 | Fixed | [Subscribers get messages by a user's old rules](new-subscribers-go-by-old-rules.md) |
 | 2 | Fixed | [The end of a hash's last deadline read another field's value](new-last-deadline-reads-a-field.md) |
 | 2 | Fixed | [A costly crowd that has just logged in holds up other clients](new-logins-put-a-crowd-in-the-quick-lane.md) |
 | 2 | Fixed | [A named user's redis-py gets `UNAVAILABLE` for single commands](new-named-login-counts-as-a-pipeline.md) |
@@ -684,6 +697,15 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [A starved node keeps its actives](new-starved-node-keeps-its-actives.md) |
 | 2 | Fixed | [A node at its memory ceiling refuses writes with half of it in use](new-writes-are-refused-at-the-ceiling.md) |
 | 2 | Fixed | [A gateway does not start while any partition waits](new-gateway-needs-every-partition-to-start.md) |
+| 2 | Partly fixed | [A sick node stops a partition for over 1.5 s](k42-080-late-verdicts.md) |
+| 2 | Fixed | [A silent node made a switchover's pause last 13 s](k53-080-silent-node-lengthens-a-switchover.md) |
+| 2 | Fixed | [A node whose load lies in a few partitions lends none of them](new-few-busy-partitions-are-not-lent.md) |
+| 2 | Fixed | [At a gateway, a blocking pop starves beside a list that is never empty](new-gateway-pop-starves.md) |
+| 2 | Fixed | [A backup of 0.8.0 with over 0.85 MB of libraries could not be restored](new-large-old-libraries-never-restore.md) |
+| 2 | Fixed | [One block that no peer had made `mend` give up the keys of all the others](new-mend-gives-up-keys-that-a-peer-has.md) |
+| 2 | Fixed | [`mend` waited an hour for a hung node](new-mend-waits-for-a-hung-node.md) |
+| 2 | Fixed | [A standby that was mended with no loss could never take over](new-mended-standby-never-takes-over.md) |
+| 2 | Partly fixed | [An overload starves the checkpoints, and slots get no write for seconds](new-overload-starves-the-checkpoints.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |
 | 3 | Fixed | [A node that is cut off keeps its sharded subscribers](new-cut-off-node-keeps-subscribers.md) |
 | 3 | Fixed | [A step of decades that is taken back in a restart makes holds last 57 years](new-huge-step-mended-by-reboots.md) |
@@ -786,7 +808,21 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [`backup` failed for a user with `-function`, and hid why](y79-backup-hides-a-missing-right.md) |
 | 3 | Fixed | [A far node catches up only 16 streams at a time](y86-far-node-catches-up-slowly.md) |
 | 3 | Fixed | [`status` advises a `vouch` that is refused, or does nothing](y87-status-advises-a-useless-vouch.md) |
-| 3 | Open | [The backup at a standby grows without bound](new-standbys-backup-grows.md) |
+| 3 | Fixed | [The backup at a standby grows without bound](new-standbys-backup-grows.md) |
 | 3 | Fixed | [An edit of any user refuses Celery's watch](new-edit-refuses-celerys-watch.md) |
 | 3 | Partly fixed | [Actives move back and forth, and scans upset the balancer](k60-080-actives-move-back-and-forth.md) |
 | 3 | Fixed | [A write gets OOM just as the merges that it waited for end](new-oom-as-merges-end.md) |
+| 3 | Open | [Outages of the core that stay open: K34, K43 to K47, K57 and K58](core-outages-left-in-0.9.0.md) |
+| 3 | Open | [Some faults stop the whole node](k18-080-a-disk-that-fills-at-once.md) |
+| 3 | Fixed | [An active that died while it mended had to be emptied](k46-080-active-dies-while-it-mends.md) |
+| 3 | Fixed | [A Celery producer held a gateway's stop for 20 s](new-celery-producer-holds-a-stop.md) |
+| 3 | Fixed | [`export` missed the sales of another site](new-export-misses-a-switchover.md) |
+| 3 | Fixed | [A gateway's errors blamed a missing majority](new-gateway-errors-blame-a-majority.md) |
+| 3 | Open | [Fields that expire together are deleted slowly](new-many-fields-expire-slowly.md) |
+| 3 | Fixed | [A new connection inherited a refused one's place in line](new-newcomer-inherits-a-place.md) |
+| 3 | Fixed | [In an overload, a pipelined `WATCH` waited with the backlogs](new-pipelined-watch-waits-with-backlogs.md) |
+| 3 | Fixed | [A read got `OOM`](new-read-gets-oom.md) |
+| 3 | Fixed | [`recover` gave up on its forced elections while the nodes settled](new-recover-forces-too-soon.md) |
+| 3 | Fixed | [A second follower refuses the keys that the first has copied](new-second-follower-sees-the-firsts-keys.md) |
+| 3 | Partly fixed | [On busy hosts, `status` never calls a loaded cluster healthy](new-short-queue-is-never-healthy.md) |
+| 3 | Fixed | [A disk whose reads take 50 to 99 ms is not called slow](new-slow-reads-go-unnoticed.md) |

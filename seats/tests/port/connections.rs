@@ -297,6 +297,24 @@ fn a_stop_answers_redis_pys_pipeline_that_goes_on_after_the_stop_took_it_for_end
 }
 
 #[test]
+#[should_panic(expected = "known bug:")]
+fn a_stop_answers_redis_pys_pipeline_that_pauses_after_one_short_command() {
+    let node = Node::start();
+    let mut client = node.connect();
+    assert_eq!(client.call("client setinfo lib-name redis-py"), "OK");
+    node.set_paused(true);
+    client.send("incr n");
+    node.wait_for(|counters| counters.requests_in_flight > 0);
+    let stopping = begin_stop(&node);
+    node.set_paused(false);
+    assert_eq!(client.receive(), "1");
+    let is_closed = client.is_at_end();
+    drop(client);
+    stopping.join().unwrap();
+    assert!(!is_closed, "known bug: the rest gets no reply, so redis-py sends the `INCR` again");
+}
+
+#[test]
 fn a_stop_does_not_take_the_start_of_redis_pys_first_pipeline_for_a_lone_request() {
     let node = Node::start();
     let mut client = node.connect();
