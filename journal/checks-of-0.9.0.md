@@ -25,6 +25,7 @@ Every tester was a model that had written none of the code, and ran real process
 | Fixes of edits, subscribers and stops | 5, four of them new | 271,000 messages, and 295,000 writes through stops |
 | Fixes of overload and memory | 1, new | 5.3 million reads through 76 power cuts, kills and disk errors. 11,181 pipelines kept their order. |
 | Fixes of K48, `mend` and logins | 3. Two were new losses, so [that fix was undone](bugs/k48-080-sixty-four-elections.md). | 14 salvages, and 5,500 denied pipelines |
+| The last fixes of scripts on disk, stops and edits | 2. One was new, and [undone](bugs/new-stop-closes-a-slow-pipeline.md). [The other](bugs/new-queued-edit-undoes-a-later-one.md) is open. | Eight BullMQ workers on a backlog of 75,000 jobs on disk, and 13 faults under cached reads |
 
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 

@@ -13,9 +13,9 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 
 - After bad sectors in the only current log, a forced election loses later writes too if a stale copy wins, if a repair from a peer was cut short, or if the damage is within a catch-up. [More](k01-080-damage-costs-later-writes.md)
 - If most machines boot beside one whose clock has lost less time than they were off, as in a freeze during their outage, holds end late by that loss. [More](../boots-beside-a-lost-clock.md#late-ends)
-- An abandoned change of users can undo a later one, if its close is lost, and the network delays it or the later one follows within about a second. [More](../one-order-of-rules.md#what-is-left)
+- An abandoned change of users can undo a later one, if no close of its connection arrives. That takes a delay in the network, a wait behind a blocking command or a long pipeline of changes, or a later one within about a second. [More](../one-order-of-rules.md#what-is-left)
 - BullMQ marks good jobs as failed if it must trim over about 100 MB of finished ones that are on disk, or less on a slow node. [More](new-backlog-on-disk-fails-jobs.md)
-- A planned stop can cut a pipeline that pauses for 5 s, or for 250 ms after one short command. redis-py then repeats its first part. [More](new-stop-cuts-a-pipeline.md)
+- A planned stop can cut a pipeline that outlasts it, or pauses for 5 s, or for 250 ms after one short command. redis-py then repeats its first part. [More](new-stop-cuts-a-pipeline.md)
 - A switchover moves a key's `PEXPIRETIME` by the link's delay, if that is over 20 ms. [More](k07-080-switchover-moves-expiries.md)
 
 ### Full and hung disks
@@ -639,6 +639,8 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 1 | Fixed | [A script's `KEYS` fails beside many keys, in memory or on disk](new-scripts-keys-do-not-scale.md) |
 | 1 | Fixed | [A second follower cut the list of lost writes](new-second-follower-cuts-the-lost-writes.md) |
 | 1 | Fixed | [Subscribers get messages by a user's old rules](new-subscribers-go-by-old-rules.md) |
+| 1 | Open | [An edit that waits behind other commands undoes a later one](new-queued-edit-undoes-a-later-one.md) |
+| 1 | Fixed | [A stop closed a pipeline that was still arriving, and redis-py repeated it](new-stop-closes-a-slow-pipeline.md) |
 | 2 | Fixed | [The end of a hash's last deadline read another field's value](new-last-deadline-reads-a-field.md) |
 | 2 | Fixed | [A costly crowd that has just logged in holds up other clients](new-logins-put-a-crowd-in-the-quick-lane.md) |
 | 2 | Fixed | [A named user's redis-py gets `UNAVAILABLE` for single commands](new-named-login-counts-as-a-pipeline.md) |

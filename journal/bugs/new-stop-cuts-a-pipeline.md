@@ -26,6 +26,6 @@ Rank 1. Fixed, but for [long pauses](../stopping.md#a-sender-that-pauses). A tes
 - A blocking command, or a connection that is kept outside the pool, within 5 s after such a piece.
 - redis-py 8.1 with RESP3, whose pool ignores unread replies, for up to 5 s.
 
-A tester, a model, found that each refused request renewed those 5 s, so that such a client failed for the whole stop. They now count from the first refusal (`a_stop_does_not_refuse_a_connection_that_redis_py_keeps_for_longer_than_a_pause`). Its errors within them remain: it sends the same bytes as a pipeline that pauses.
+A tester, a model, found that each refused request renews those 5 s, so that such a client fails for the whole stop of 20 s. `e58ad32f` counted them from the first refusal, and [was undone](new-stop-closes-a-slow-pipeline.md). `a_stop_does_not_refuse_a_connection_that_redis_py_keeps_for_longer_than_a_pause` is expected to fail.
 
 **The limit.** A pause of over 5 s ends with a close. So does one of 250 ms for another library, or a nameless one, which by then has the reply to all that applied. And so it does after a first piece that is one short command, as hiredis writes before a long one. To take every lone request for a piece would give those errors to clients that never pipeline. `a_stop_answers_redis_pys_pipeline_that_pauses_after_one_short_command` is expected to fail.

@@ -397,3 +397,21 @@ fn a_pipeline_of_edits_that_takes_seconds_is_served() {
     admin.0.send_raw(String::from_iter(lines).as_bytes()).unwrap();
     (0..100).for_each(|it| assert_eq!(admin.receive(), "OK", "{it}"));
 }
+
+#[test]
+#[should_panic(expected = "known bug:")]
+fn an_edit_that_waits_behind_a_blocking_command_never_follows_a_later_one() {
+    let rig = Rig::start(1);
+    // A busy machine can have the edit refused for another reason.
+    for _ in 0..5 {
+        let (mut kept, mut admin) = (rig.wire(0), rig.wire(0));
+        kept.send("blpop gate 0");
+        kept.send(SHOP);
+        sleep(Duration::from_secs(2));
+        assert_eq!([admin.call(SHOP), admin.call("acl deluser shop")], ["OK", "1"]);
+        kept.send("ping");
+        admin.call("rpush gate open");
+        (0..3).for_each(|_| _ = kept.receive());
+        assert!(!admin.call("acl users").contains("shop"), "known bug: the deleted user is back");
+    }
+}

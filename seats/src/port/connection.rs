@@ -68,8 +68,8 @@ pub(crate) struct Connection {
     stopping_since: Option<Instant>,
     /// It needs no error ahead of its next request, or has had one.
     has_notice: bool,
-    /// Since then, the rest of its pipeline gets [`CUT_SHORT`].
-    cut_short_at: Option<Instant>,
+    /// The rest of its pipeline gets [`CUT_SHORT`].
+    is_cut_short: bool,
     input: Vec<u8>,
     /// How much of `input` has been acted on.
     consumed: usize,
@@ -104,7 +104,7 @@ impl Connection {
             phase: Phase::Serving,
             stopping_since: None,
             has_notice: false,
-            cut_short_at: None,
+            is_cut_short: false,
             input: Vec::new(),
             consumed: 0,
             postponed_bytes: 0,
@@ -200,10 +200,8 @@ impl Connection {
             && self.session.is_redis_py()
             && !self.session.has_transaction()
             && !self.session.is_subscriber()
-            // A client that keeps its connection outside the pool would be refused to the end.
-            && (has_input || self.cut_short_at.is_none_or(|at| now - at < LONGEST_PAUSE))
         {
-            self.cut_short_at.get_or_insert(now);
+            self.is_cut_short = true;
         } else if !self.session.has_wait() {
             self.stop_serving();
         }
@@ -229,7 +227,7 @@ impl Connection {
     fn keeps_last_replies(&self) -> bool {
         self.stopping_since.is_some()
             && self.phase == Phase::Serving
-            && self.cut_short_at.is_none()
+            && !self.is_cut_short
             && self.is_idle()
             && self.consumed == self.input.len()
             && !self.session.has_transaction()
@@ -257,7 +255,7 @@ impl Connection {
         self.arrivals.note_answer(outcome.as_ref().err().copied(), dispatch.now);
         self.adapt_window(matches!(outcome, Err(Refusal::Overloaded)));
         let Some(outcome) = self.session.unless_withdrawn(request.ticket.sequence, outcome) else {
-            if self.cut_short_at.is_some() {
+            if self.is_cut_short {
                 return CUT_SHORT.to_vec().into();
             }
             self.stop_serving();
@@ -628,7 +626,7 @@ impl Connection {
         let notice = match self.phase {
             // If its pipeline has only paused, this is the reply to its next request. So all the later
             // ones are one ahead too, and it reconnects once it has read as many as it expects.
-            Phase::Serving if self.cut_short_at.is_some() => CUT_SHORT,
+            Phase::Serving if self.is_cut_short => CUT_SHORT,
             // A balancer may pass the close on late.
             Phase::Closing
                 if shared.is_gateway()
@@ -859,7 +857,7 @@ impl Connection {
         let is_long = request.consumed >= LONG_REQUEST_BYTES;
         self.consumed += request.consumed;
         self.needs_input = self.consumed == self.input.len();
-        if self.cut_short_at.is_some() && !request.args.is_empty() {
+        if self.is_cut_short && !request.args.is_empty() {
             self.session.usage.last_request = dispatch.now;
             self.output.push(CUT_SHORT);
         } else if !request.args.is_empty()
