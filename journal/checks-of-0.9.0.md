@@ -26,6 +26,7 @@ Every tester was a model that had written none of the code, and ran real process
 | Fixes of overload and memory | 1, new | 5.3 million reads through 76 power cuts, kills and disk errors. 11,181 pipelines kept their order. |
 | Fixes of K48, `mend` and logins | 3. Two were new losses, so [that fix was undone](bugs/k48-080-sixty-four-elections.md). | 14 salvages, and 5,500 denied pipelines |
 | The last fixes of scripts on disk, stops and edits | 2. One was new, and [undone](bugs/new-stop-closes-a-slow-pipeline.md). [The other](bugs/new-queued-edit-undoes-a-later-one.md) is open. | Eight BullMQ workers on a backlog of 75,000 jobs on disk, and 13 faults under cached reads |
+| A last record, and the last fixes of eviction and `mend` | 2. One was new, and is fixed. | 142,000 requests through 28 faults, and 660,000 reads through 13 crashes with little memory |
 
 Each find has a report in [bugs/](bugs/README.md). **About one fix in ten brought a new bug**, and CI found three more. Most were where a fix replaced an old check by a new rule that holds only in the common case: one standby, one cluster version, one tenure. So the newest code deserves the next testers.
 
@@ -74,6 +75,8 @@ Sixteen entries named a crate that does not exist, so they could never have been
 - Beside a replica of 32 MiB and large renewals, one kill stopped a bystander for 6 to 7 s, on 0.8.0 too.
 - A gateway warns of a damaged CA file only when it next connects.
 - `a_crowd_of_new_costly_connections_does_not_delay_a_newcomer` fails about one run in five on a crowded machine, on 0.8.0 too.
+- On shared cores, two recorded runs had `UNAVAILABLE slow requests` around a rebalance, and one took 45 s to become healthy. A quieter run had none.
+- After a rack's kill, ten times as many requests lose their connection as on 0.8.0, and the failover takes about 30 ms longer. We guess that the kernel first destroys the process's queues of reads.
 - Collectors in forced elections, over 256 checkpoint files, and a first gateway at a standby or after `recover`.
 - An overloaded sale with a drain and an emptied node had a gap of 65 s, once. Floods of `MGET`s from disk give a light client `TRYAGAIN`.
 - `DBSIZE` took 5 to 15 s to come right during faults. Another tester's 3,200 counts were all exact.
@@ -86,8 +89,8 @@ Sixteen entries named a crate that does not exist, so they could never have been
 
 ## Not checked
 
-- The fixes of the finds in the last two rows of testers have had no tester. The tests of the fixes that the last row tried were not run without them, though several had been expected failures.
-- No tester has tried the last fixes of a stop under pipelines, of `flush` beside hashes, of a full uneven standby, or of the last finds. A connection's first pipeline may still be cut, and replies that a stop holds for 250 ms may make impatient clients resend.
+- No tester has tried the undoing of the stop's 5 s, `mend`'s refusal beside a silent node or in mid-upgrade, `recover`'s further attempts, observers' frames, or a blocked audit log. Nor has one tried `flush` beside hashes, or a full uneven standby.
 - No tester has triggered the withheld credit of Y6, or tried Y9, Y11, Y33, Y43, Y50, Y83, K19 or L3.
 - Some scripts of 0.8.0 now fail in their set-up, since their users lack `alldbs`. One for Y76 still fails, since it ignores `unfinished`.
-- Most new mutations, the long run of `chaos`, the full-size tests, and any run on separate machines.
+- The changes to eviction after `ee214de6` have not been timed, and the simulators' searches are from before the last fixes.
+- The long run of `chaos`, `chaos trials`, the full-size tests, a run on two cores, and an installation from a git URL.

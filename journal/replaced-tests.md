@@ -542,7 +542,7 @@ These were changed with [the fixes for an overload](bugs/new-overload-starves-th
 
 ## Second readings of the later fixes
 
-Four testers, all models, read the tests that the fixes after `1c25f71d` changed. Those that are not named here were as strict, or stricter.
+Six testers, all models, read the tests that the fixes after `1c25f71d` changed. Those that are not named here were as strict, or stricter.
 
 | Test | Verdict |
 |---|---|
@@ -553,3 +553,5 @@ Four testers, all models, read the tests that the fixes after `1c25f71d` changed
 | `the_tables_leave_room…` | A stricter demand, under another load |
 | `a_mended_copy_gives_way…` | Replaced, and **its case of a failed active is gone** |
 | `info_counts_the_keys…`, `a_collection_is_put_together…`, and the cut before a gateway's link | Looser or able to pass in vain. All three were tightened afterwards. |
+| `a_lasting_overload_gets_no_node_called_slow…` | New, and **ignored**, since it fails half of its runs on a crowded machine. So CI does not check K25's fix on real nodes. |
+| `…sheds_only_once_a_peer_has_room`, `…changes_queue_for_lack_of_cpu…` | A later reader still found them **looser**, going by this page alone. |

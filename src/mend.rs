@@ -13,6 +13,7 @@ use crate::terminal::print;
 use crate::waiting::{POLL_INTERVAL, await_leader};
 
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(10);
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_VERSION_WITH_PAGES: u32 = 4;
 
 #[derive(clap::Args)]
@@ -72,6 +73,10 @@ fn active_of(status: &ClusterStatus, partition: PartitionId) -> Option<NodeId> {
     status.map.partition(partition)?.active()
 }
 
+fn is_down(status: &ClusterStatus, node: NodeId) -> bool {
+    status.node(node).is_none_or(|it| it.state == NodeState::Down)
+}
+
 fn count_without_active(status: &ClusterStatus) -> usize {
     status.map.partitions().filter(|(_, partition)| partition.active().is_none()).count()
 }
@@ -125,7 +130,7 @@ fn mend(
     let (mut pages, mut suppliers) = (None, Vec::new());
     for &other in &others {
         // It may only hang, and a large copy's answer is awaited for an hour.
-        if status.node(other).is_none_or(|it| it.state == NodeState::Down) {
+        if is_down(status, other) {
             print(&format!("  node {other} is down"))?;
             continue;
         }
@@ -150,6 +155,13 @@ fn mend(
         "start any node that has another copy, and run this again. To give up the keys of those \
          blocks instead, add --accept-data-loss"
     );
+    for other in others.iter().filter(|&&it| is_down(status, it)) {
+        ensure!(
+            admin.open(&address(*other)?, KNOCK_TIMEOUT).is_err(),
+            "node {other} is silent, but its process runs, and may have them. Run this again once \
+             it answers, or stop it if it never will"
+        );
+    }
     if now.map.knows_sites() {
         braidstream_standby::announce_loss(admin.clone())?;
     }

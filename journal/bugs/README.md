@@ -705,7 +705,7 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 2 | Fixed | [At a gateway, a blocking pop starves beside a list that is never empty](new-gateway-pop-starves.md) |
 | 2 | Fixed | [A backup of 0.8.0 with over 0.85 MB of libraries could not be restored](new-large-old-libraries-never-restore.md) |
 | 2 | Fixed | [One block that no peer had made `mend` give up the keys of all the others](new-mend-gives-up-keys-that-a-peer-has.md) |
-| 2 | Fixed | [`mend` waited an hour for a hung node](new-mend-waits-for-a-hung-node.md) |
+| 2 | Partly fixed | [`mend` waited an hour for a hung node](new-mend-waits-for-a-hung-node.md) |
 | 2 | Fixed | [A standby that was mended with no loss could never take over](new-mended-standby-never-takes-over.md) |
 | 2 | Partly fixed | [An overload starves the checkpoints, and slots get no write for seconds](new-overload-starves-the-checkpoints.md) |
 | 3 | Fixed | [When checkpoints hang beside large checkpoint files, the folder passes its bound](new-full-log-passes-the-bound.md) |

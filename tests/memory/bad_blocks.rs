@@ -190,11 +190,14 @@ fn mend_does_not_wait_for_a_copy_whose_node_hangs() {
     (0..2).for_each(|node| spoil(&rig, node, &key(100)));
     start_until_failed(&mut rig, &[0, 1], 2);
     // Like a process that is paused, it takes connections and answers none.
-    let _hung = std::net::TcpListener::bind(rig.address(2)).unwrap();
+    let hung = std::net::TcpListener::bind(rig.address(2)).unwrap();
     let mend = rig.command("mend");
     let mend = std::thread::spawn(|| braidstream_rig::outcome(mend));
     braidstream_rig::until("it ends", || mend.is_finished());
     assert_says(&mend.join().unwrap().unwrap_err(), "node 2 is down");
+    assert_says(&rig.attempt("mend --accept-data-loss").unwrap_err(), "node 2 is silent");
+    drop(hung);
+    assert_says(&rig.run("mend --accept-data-loss"), "given up");
 }
 
 #[test]
