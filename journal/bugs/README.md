@@ -828,3 +828,4 @@ outage or hang. Rank 3 is the rest. Files named `k` and a number were known at `
 | 3 | Fixed | [A second follower refuses the keys that the first has copied](new-second-follower-sees-the-firsts-keys.md) |
 | 3 | Partly fixed | [On busy hosts, `status` never calls a loaded cluster healthy](new-short-queue-is-never-healthy.md) |
 | 3 | Fixed | [A disk whose reads take 50 to 99 ms is not called slow](new-slow-reads-go-unnoticed.md) |
+| 3 | Partly fixed | [`demo` chose a rate that left no room for its rebalance](new-demo-picks-a-rate-with-no-room.md) |

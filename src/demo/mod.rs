@@ -29,8 +29,8 @@ const BYTES_PER_RATE: u64 = 20_000;
 
 const IDLE_SAMPLE_TIME: Duration = Duration::from_millis(500);
 const STEADY_TIME: Duration = Duration::from_secs(5);
-/// Nodes that are further behind the load than this are overloaded.
-const MOST_BACKLOG: Duration = Duration::from_millis(100);
+/// Nodes that are further behind the load than this have no room left for a rebalance.
+const MOST_BACKLOG: Duration = Duration::from_millis(30);
 /// Keeps the events in different seconds of the timeline.
 const BREATHER: Duration = Duration::from_secs(2);
 const DOWNTIME: Duration = Duration::from_secs(3);
